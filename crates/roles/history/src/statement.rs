@@ -152,8 +152,8 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
         if !found.has_more {
             break found;
         }
-        // Its notes have ended it early, so about as many lines will fit at its end.
-        let from = seqs[seqs.len() - found.lines.len()].max(Seq(found.to.0 + 1));
+        // Its notes have ended it early, so a few lines less will probably fit at its end.
+        let from = seqs[seqs.len() - (3 * found.lines.len()).div_ceil(4)].max(Seq(seqs[0].0 + 1));
         page = first_page(view, StatementQuery { from, ..query })?;
     };
     Ok(Statement { has_more: found.from > query.from, ..found })
