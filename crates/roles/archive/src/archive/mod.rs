@@ -369,9 +369,8 @@ impl Archive {
             return Ok(());
         }
         let settlement = self.settlement.clone().unwrap_or_default();
-        // A file that was read back once and is refused now must not fill the disk.
         let in_tables =
-            if self.disk_watch.is_tight() { self.historian.stored() } else { self.historian.safely_stored() };
+            retention::InTables { stored: self.historian.stored(), safely: self.historian.safely_stored() };
         let needs = (&settlement, in_tables);
         let pressure = (self.disk_watch.is_tight(), self.is_pressed(now) || !self.may_peers_be_whole());
         retention::prune(&mut self.storage, &mut self.files, needs, &self.backup, pressure, now)?;

@@ -194,7 +194,29 @@ fn a_backlog_that_only_the_tables_hold_is_published_with_its_annexes() -> Result
     run.cluster.check_chain()
 }
 
-/// An archive keeps the whole of the segment that is being posted, so a small disk needs small ones.
+#[test]
+fn archives_that_are_smaller_than_the_codecs_segment_prune_it_and_post_on_after_a_restart()
+-> Result<(), Violation> {
+    let mut run = Run::new(0);
+    run.cluster.scenario.poster_segment_bytes = Some(1 << 30);
+    let mut run = season(run)?;
+    cramp(&mut run, &ARCHIVES, 8 << 20);
+    for _ in 0..160 {
+        await_room(&mut run, 0)?;
+        run.pass(Duration::from_millis(50))?;
+    }
+    assert_eq!(settlement(&mut run)?.unwrap().released, Seq(0), "the first segment has ended");
+    for id in ARCHIVES {
+        assert!(run.cluster.report(id).metric("pruned_seq") > 0, "{id} has the whole segment");
+        run.cluster.kill(id);
+    }
+    await_room(&mut run, 0)?;
+    run.heal()?;
+    run.await_finality()?;
+    run.cluster.check_chain()
+}
+
+/// With small segments, a restarted archive has little to compress again.
 fn venue_for_small_archives() -> Result<Run, Violation> {
     let mut run = Run::new(0);
     run.cluster.scenario.poster_segment_bytes = Some(256 << 10);
