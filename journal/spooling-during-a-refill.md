@@ -21,6 +21,20 @@ What an archive calls stored and durable does not include them, so neither does 
 
 A resolver drops spooled blocks only once its buffer is half full. The log still has their entries. If every spool is lost, or the backup ends before the spool begins, the archives are stranded after their refill, and a resolver rewinds to make the blocks again, as it did before.
 
+## Backing it up
+
+At first [nothing of a spool was backed up](bugs/store-refill-is-not-backed-up.md). Only the last of these was built.
+
+| | why not |
+|---|---|
+| Make pieces of the spool | A record needs the registry, which comes only with the refill. |
+| Have the sequencers upload their log | They would need the store at full rate, beside their syncs, and a recovery would have to judge their entries as it does a log's. |
+| Only one archive uploads | Each spool may begin elsewhere, and is lost with a restart. A hand-over would leave gaps. |
+| **Each archive uploads its spool's entries, without their writes** | |
+
+A recovery has the registry, so it makes the records itself. The entries were executed, so they are committed, and their strikes are settled.
+The pieces lag by the whole refill when it ends, so the archive goes on in this way from its own files until they have caught up. The next snapshot deletes the objects.
+
 ## Wrong guesses
 
 - **To spool while a refill is running.** A store that is away fails each try at once, and between tries the buffers would fill. The rule is now that the log continues from no archive that can be heard. Otherwise the old ways work: a peer takes the blocks, or a resolver makes them.
@@ -29,6 +43,7 @@ A resolver drops spooled blocks only once its buffer is half full. The log still
 
 ## What still stands in the way
 
-- No root is made during a refill, so [the brake](../crates/roles/gateway/src/admission/brake.rs) stops the venue 16,000,000 transactions after the last one. That is 80 s at 200,000 a second. A gateway that starts during the refill [counts from the last anchored transaction](bugs/core-gateway-that-starts-in-a-refill.md), so on an older venue it refuses if the base ledger is away too.
+- No root is made during a refill, so [the brake](../crates/roles/gateway/src/admission/brake.rs) stops the venue 16,000,000 transactions after the last one. That is 80 s at 200,000 a second ([test](../crates/testing/sim-cluster/src/run/tests/refills.rs)). To lift the brake would only move the stop: the executors get their deltas from the archives, so they would have the whole refill to make up. A gateway that starts during the refill [counts from the last anchored transaction](bugs/core-gateway-that-starts-in-a-refill.md), so on an older venue it refuses if the base ledger is away too.
+- If the store was away before the archives were emptied, the spool may not join the backup's end. It then helps a recovery only if a sequencer's log fills the gap.
 - Archives that are down spool nothing, so the buffers still fill after 10 s without any.
 - It has run with a slow store on one machine, and in the simulation, but not at full size.

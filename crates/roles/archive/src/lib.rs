@@ -52,7 +52,7 @@ mod storage;
 pub use keelhaul_history::{annex_keys, proofs_in};
 
 pub use archive::Archive;
-pub use backup::{NewBackup, check_snapshots};
+pub use backup::{NewBackup, SpooledEntry, check_snapshots};
 pub use closes::record_of_close;
 pub use floors::{Finality, known_finality, save_succession};
 pub use salvage::Remains;

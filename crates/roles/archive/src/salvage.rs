@@ -26,7 +26,10 @@ use keelhaul_state::{PREFETCH_BATCH, Serial, State};
 use keelhaul_store::VenueStore;
 
 use crate::{
-    backup::salvage::{self as backup, Pieces},
+    backup::{
+        SpooledEntries, SpooledEntry,
+        salvage::{self as backup, Pieces},
+    },
     closes::{Closes, outbox},
     files::Files,
     records::{self, ReadError},
@@ -59,6 +62,7 @@ pub struct Remains {
     pub(crate) checkpoints: Vec<Position>,
     /// Its history in parts that are read at once, each with its last entry.
     pub(crate) parts: Vec<(Position, Part)>,
+    pub(crate) spooled: SpooledEntries,
     origin: Origin,
     /// The next part to read, and what is left of the last.
     cursor: (usize, VecDeque<HistoryRecord>),
@@ -89,6 +93,7 @@ impl Remains {
             unstored_closes: BTreeMap::new(),
             checkpoints,
             parts,
+            spooled: SpooledEntries::default(),
             origin,
             cursor,
         }
@@ -305,6 +310,12 @@ impl Remains {
             };
         }
         Ok(records.front())
+    }
+
+    /// The entry that continues the history from a position, if an archive backed it up while it waited for a refill.
+    pub fn spooled_after(&mut self, position: Position) -> io::Result<Option<SpooledEntry>> {
+        let Origin::Backup(store) = &self.origin else { return Ok(None) };
+        self.spooled.after(position, &*store.backup(), &mut self.beyond_end)
     }
 
     /// Makes [`Self::next_record`] begin again.

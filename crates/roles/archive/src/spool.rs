@@ -64,6 +64,10 @@ impl Spool {
         self.end
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.replies.is_empty()
+    }
+
     pub fn bytes(&self) -> u64 {
         self.replies.iter().map(|reply| reply.bytes).sum()
     }
@@ -137,32 +141,51 @@ impl Spool {
     /// Gives up the next blocks after this entry, and the epoch in which they came, unless there is a gap. Damage makes one.
     pub fn pop(&mut self, stored: LogIndex) -> io::Result<Option<(Vec<Block>, Epoch)>> {
         while self.replies.front().is_some_and(|first| first.last <= stored) {
-            self.drop_first()?;
+            self.forget(0)?;
         }
         let Some(&first) = self.replies.front().filter(|_| self.continues(stored)) else { return Ok(None) };
+        let blocks = self.read(first, stored)?;
+        self.forget(0)?;
+        Ok(blocks.map(|blocks| (blocks, first.epoch)))
+    }
+
+    /// A copy of the first intact blocks that it has after an entry, even beyond a gap, and the epoch in which they came.
+    pub fn peek(&mut self, after: LogIndex) -> io::Result<Option<(Vec<Block>, Epoch)>> {
+        let place = self.replies.partition_point(|reply| reply.last <= after);
+        while let Some(&reply) = self.replies.get(place) {
+            if let Some(blocks) = self.read(reply, after)? {
+                return Ok(Some((blocks, reply.epoch)));
+            }
+            self.forget(place)?;
+        }
+        Ok(None)
+    }
+
+    /// A reply's blocks after an entry, unless it is damaged.
+    fn read(&mut self, reply: Reply, after: LogIndex) -> io::Result<Option<Vec<Block>>> {
         let payload =
-            or_missing(record::read(self.disk.as_mut(), &name(first.file), first.offset).map(Result::ok))?;
-        self.drop_first()?;
+            or_missing(record::read(self.disk.as_mut(), &name(reply.file), reply.offset).map(Result::ok))?;
         let is_that_reply =
-            |blocks: &Vec<Block>| blocks.iter().map(|it| it.index.0).eq(first.after.next().0..=first.last.0);
+            |blocks: &Vec<Block>| blocks.iter().map(|it| it.index.0).eq(reply.after.next().0..=reply.last.0);
         let Some(mut blocks) = payload.and_then(|it| postcard::from_bytes(&it).ok()).filter(is_that_reply)
         else {
-            tracing::warn!(file = name(first.file), "some blocks that were kept aside are damaged");
+            tracing::warn!(file = name(reply.file), "some blocks that were kept aside are damaged");
             return Ok(None);
         };
-        blocks.retain(|block| block.index > stored);
-        Ok(Some((blocks, first.epoch)))
+        blocks.retain(|block| block.index > after);
+        Ok(Some(blocks))
     }
 
     /// Deletes all that it holds.
     pub fn clear(&mut self) -> io::Result<()> {
         self.end = LogIndex(0);
-        (0..self.replies.len()).try_for_each(|_| self.drop_first())
+        (0..self.replies.len()).try_for_each(|_| self.forget(0))
     }
 
-    fn drop_first(&mut self) -> io::Result<()> {
-        let dropped = self.replies.pop_front().map(|it| it.file);
-        let unused = dropped.filter(|&file| self.replies.front().is_none_or(|next| next.file != file));
+    fn forget(&mut self, place: usize) -> io::Result<()> {
+        let dropped = self.replies.remove(place).map(|it| it.file);
+        let mut neighbours = self.replies.iter().skip(place.saturating_sub(1)).take(2);
+        let unused = dropped.filter(|&file| neighbours.all(|other| other.file != file));
         unused.map_or(Ok(()), |file| self.disk.remove(&name(file)))
     }
 

@@ -97,6 +97,9 @@ impl BlockBuffer {
     /// Removes the blocks that are durable on all archives that can be heard, or on one if room is short.
     /// It is not worth stopping the venue to keep blocks that an archive has spooled, or the other resolver is making again.
     /// The log still has their entries.
+    ///
+    /// While there is room, it also keeps what a working backup lacks. If all archives lose their disks, what they then spool
+    /// and back up must join the backup's end.
     pub fn trim(
         &mut self,
         archives: impl Iterator<Item = ArchiveStatus>,
@@ -104,7 +107,13 @@ impl BlockBuffer {
         kept_bytes: usize,
     ) {
         let (safe, kept_bytes) = match (self.bytes() > self.full_bytes / 2, are_made_again) {
-            (false, _) => (archives.map(|it| it.durable).min(), kept_bytes),
+            (false, _) => {
+                let (durable, backed_up) = archives.fold((None, None), |(durable, backed_up), it| {
+                    let least = it.durable.min(durable.unwrap_or(it.durable));
+                    (Some(least), it.backup.map(|end| end.position.index).max(backed_up))
+                });
+                (durable.min(backed_up.or(durable)), kept_bytes)
+            }
             (true, false) => (archives.map(|it| it.spooled.unwrap_or(it.durable)).max(), kept_bytes),
             (true, true) => (Some(self.end()), self.full_bytes / 2),
         };

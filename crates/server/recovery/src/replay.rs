@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
+use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch, SpooledEntry};
 use keelhaul_clearing::{Amount, Outcome, Seq, Status};
 use keelhaul_image::Image;
 use keelhaul_protocol::{
@@ -225,6 +225,11 @@ impl<'a, 'b> Replay<'a, 'b> {
                     self.survey.ensure_all_follow(self.reached, record.link())?;
                     self.take_record(record)?;
                 }
+                _ if self.is_exact
+                    && let Some(entry) = self.survey.spooled_after(self.reached)? =>
+                {
+                    self.take_spooled(entry)?;
+                }
                 later => {
                     let shows_more = later.is_some() || self.survey.last_shown().1 > self.last_seq;
                     let logs = &mut self.survey.logs;
@@ -252,6 +257,36 @@ impl<'a, 'b> Replay<'a, 'b> {
                 record.end.index.0
             );
         }
+        self.take_admitted(record)
+    }
+
+    /// Takes such an entry that no archive has made a record of, as one would.
+    fn take_spooled(&mut self, entry: SpooledEntry) -> anyhow::Result<()> {
+        let SpooledEntry { index, link, command, outcomes, particulars } = entry;
+        self.survey.logs.follow(index, link)?;
+        let admitted = self.registry.admit(index, link, &command)?;
+        let (sequenced, annex) = self.as_recorded(&admitted)?;
+        let end = self.registry.position();
+        ensure!(
+            end.seq.0 == self.last_seq.0 + outcomes.len() as u64,
+            "entry {} in the backup is not what the log makes of it",
+            index.0
+        );
+        self.take_admitted(HistoryRecord {
+            end,
+            previous: link.previous,
+            time: self.registry.time(),
+            command,
+            sequenced,
+            outcomes,
+            particulars,
+            revocation_count: self.registry.revocation_count(),
+            annex,
+            brokers: Default::default(),
+        })
+    }
+
+    fn take_admitted(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
         self.reached = record.end;
         for mut part in record.split_at_batch_ends() {
             self.check_results(&mut part)?;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use keelhaul_archive::{Batch, HistoryRecord, Remains};
+use keelhaul_archive::{Batch, HistoryRecord, Remains, SpooledEntry};
 use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::Seq;
 use keelhaul_history::Tables;
@@ -269,6 +269,11 @@ impl<'a> Survey<'a> {
             records.extend(remains.next_record(&is_wanted).with_context(|| format!("cannot read {name}"))?);
         }
         Ok(records.into_iter().min_by_key(|record| record.end.index).cloned())
+    }
+
+    /// The entry that continues the history from a position, if it was backed up while the archives waited for a refill.
+    pub fn spooled_after(&mut self, position: Position) -> anyhow::Result<Option<SpooledEntry>> {
+        self.archives[0].1.spooled_after(position).context("cannot read the backup")
     }
 
     /// Fails unless every archive that has the entry after a position has it with this link, which continues the chain.

@@ -610,7 +610,7 @@ impl Node for Archive {
         }
         let mending_due = if self.opening.is_busy() { now } else { self.mend(now)? };
         if self.opening.is_busy() {
-            return Ok(self.only_spool(io));
+            return self.only_spool(io);
         }
         let mending_due = mending_due.min(self.tend_spool(now)?);
         self.storage.batches.finish_rooted(&mut self.files, now)?;
@@ -626,6 +626,7 @@ impl Node for Archive {
             self.compact(now)?,
             self.keep_history(io)?,
             self.back_up(now, io)?,
+            self.back_up_spool(now)?,
         ];
         let anchored = self.settlement.as_ref().map(|settled| settled.anchored);
         self.stages.review(&self.status(), self.storage.batches.rooted_seq(), anchored, now);

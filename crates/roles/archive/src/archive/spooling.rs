@@ -7,7 +7,7 @@ use keelhaul_protocol::{
 };
 
 use super::{Archive, mending::STRANDED_TIMEOUT, packed_bytes};
-use crate::block_writer::POLL_PERIOD;
+use crate::{block_writer::POLL_PERIOD, reader};
 
 impl Archive {
     /// The entry after which blocks go to the spool, unless they are stored.
@@ -44,13 +44,30 @@ impl Archive {
     }
 
     /// A turn while those files are being opened. Says when to look again.
-    pub(super) fn only_spool(&mut self, io: &mut dyn Io) -> Time {
+    pub(super) fn only_spool(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         self.disk_watch.advance(0, self.topology.of(Role::Gateway), io);
         if self.heartbeat.due(io.now()) {
             let audience = self.topology.of(Role::Resolver).chain(self.topology.of(Role::Gateway));
             io.send_each(audience, ArchiveMessage::Status(self.status().into()));
         }
-        self.fetch_blocks(io).min(io.now() + POLL_PERIOD)
+        Ok(self.back_up_spool(io.now())?.min(self.fetch_blocks(io)).min(io.now() + POLL_PERIOD))
+    }
+
+    /// Backs up what is spooled, and then what follows it until the backup's pieces have caught up. Says when to look again.
+    pub(super) fn back_up_spool(&mut self, now: Time) -> Result<Time, Fatal> {
+        let in_pieces = self.backup.uploader.store_end().unwrap_or_default().index;
+        let is_stored = |after| (self.storage.writes_floor..self.storage.position().index).contains(&after);
+        let blocks = match self.backup.spooled.wanted(in_pieces, !self.spool.is_empty()) {
+            Some(after) if is_stored(after) && !self.opening.is_busy() && self.damaged_file.is_none() => {
+                let read = reader::blocks(&self.storage, &mut self.files, after);
+                self.tolerate(read)?.map(|blocks| (blocks, self.floors.epochs()[0]))
+            }
+            Some(after) => self.spool.peek(after)?,
+            None => None,
+        };
+        let has_gathered = blocks.is_some_and(|(blocks, epoch)| self.backup.spooled.gather(blocks, epoch));
+        let due = self.backup.spooled.advance(now);
+        Ok(if has_gathered { now } else { due })
     }
 
     /// Begins to spool if that is needed, or stores some of what is spooled. Says when to look again.

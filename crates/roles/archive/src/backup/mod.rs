@@ -12,7 +12,8 @@
 //!    that finds another hash stops.
 //!
 //! The `uploader` adds to it, a `check` finds and mends its damage, and a `refill` reads it back. A recovery
-//! reads it through `salvage`, and makes the next generation's with `rewrite`.
+//! reads it through `salvage`, and makes the next generation's with `rewrite`. While no archive can add a piece,
+//! what is `spooled` is stored beside them.
 
 mod check;
 mod download;
@@ -22,6 +23,7 @@ mod rewrite;
 pub(crate) mod salvage;
 mod snapshot;
 mod snapshot_uploader;
+mod spooled;
 mod thinning;
 mod upload;
 mod uploader;
@@ -37,11 +39,15 @@ use keelhaul_protocol::{
 };
 use keelhaul_store::VenueStore;
 
-pub(crate) use self::refill::{Refill, Refilled};
 use self::{
-    check::BackupChecker, snapshot_uploader::SnapshotUploader, uploader::Uploader, writes::WritesUploader,
+    check::BackupChecker, snapshot_uploader::SnapshotUploader, spooled::SpoolUploader, uploader::Uploader,
+    writes::WritesUploader,
 };
-pub use self::{rewrite::NewBackup, salvage::check_snapshots};
+pub(crate) use self::{
+    refill::{Refill, Refilled},
+    spooled::SpooledEntries,
+};
+pub use self::{rewrite::NewBackup, salvage::check_snapshots, spooled::SpooledEntry};
 use crate::{files::Files, peers::Peers, reader, records::ReadError, storage::Storage};
 
 /// The backup's lag is measured to within this.
@@ -65,6 +71,7 @@ impl From<JobError> for io::Error {
 
 pub(crate) struct Backup {
     pub uploader: Uploader,
+    pub spooled: SpoolUploader,
     snapshots: SnapshotUploader,
     writes: WritesUploader,
     checker: BackupChecker,
@@ -84,8 +91,10 @@ pub(crate) struct Backup {
 impl Backup {
     pub fn new(id: NodeId, store: &VenueStore, slot: Duration) -> Self {
         let store = &store.clone().mending();
+        let uploader = Uploader::new(id, store.backup(), slot);
         Self {
-            uploader: Uploader::new(id, store.backup(), slot),
+            spooled: SpoolUploader::new(store.backup(), uploader.period),
+            uploader,
             snapshots: SnapshotUploader::new(store.clone()),
             writes: WritesUploader::new(store.backup()),
             checker: BackupChecker::new(store.clone()),

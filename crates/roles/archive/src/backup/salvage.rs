@@ -10,6 +10,7 @@ use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel};
 use super::{
     layout::{self, PAGE_HEADERS, Piece, Place},
     snapshot::{self, Snapshot},
+    spooled::SpooledEntries,
     writes,
 };
 use crate::{
@@ -97,6 +98,8 @@ pub(crate) fn survey(store: &VenueStore) -> io::Result<Remains> {
 
     missed.retain(|(index, _)| *index > remains.end.index);
     remains.beyond_end.extend(damaged_end.into_iter().chain(missed.into_iter().map(|(_, key)| key)));
+
+    remains.spooled = SpooledEntries::list(&*backup)?;
 
     // The pages may have outlived all the pieces.
     pages.retain(|&page| page >= page_count);

@@ -33,7 +33,7 @@ const EARLY_PIECES_BURST: u32 = 10_000;
 pub(crate) struct Uploader {
     id: NodeId,
     backup: SharedStore,
-    period: Duration,
+    pub period: Duration,
     worker: Worker<io::Result<BackupEnd>>,
     /// Where the store last showed the backup to end.
     pub end: Option<BackupEnd>,

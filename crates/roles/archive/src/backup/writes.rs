@@ -10,6 +10,7 @@ use keelhaul_disk::Task;
 use keelhaul_protocol::{Time, archive::Position, log::LogIndex};
 use keelhaul_store::{SharedStore, Store};
 
+use super::spooled;
 use crate::{files::Files, records, storage::Storage};
 
 const FOLDER: &str = "writes";
@@ -37,7 +38,7 @@ pub(super) struct WritesUploader {
     next: Start,
     /// The entry up to which it last tried to go.
     tried: LogIndex,
-    /// The snapshot before which it has deleted everything.
+    /// The snapshot before which it has deleted all writes, and all spooled entries.
     swept: LogIndex,
 }
 
@@ -70,10 +71,10 @@ impl WritesUploader {
             let is_swept = std::mem::replace(&mut self.swept, snapshot) == snapshot;
             self.tried = confirmed;
             self.task.start(async move {
-                for old in if is_swept { Vec::new() } else { list(&*backup)? } {
-                    if old.0 < snapshot {
-                        backup.delete(&self::key(old))?;
-                    }
+                if !is_swept {
+                    let mut replaced = list(&*backup)?.into_iter().filter(|old| old.0 < snapshot);
+                    replaced.try_for_each(|old| backup.delete(&self::key(old)))?;
+                    spooled::delete_through(&*backup, snapshot)?;
                 }
                 let mut bytes = files.intact(extent, u64::MAX)?;
                 // Each record begins with the log's position after it.

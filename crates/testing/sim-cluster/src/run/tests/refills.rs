@@ -1,5 +1,7 @@
 //! Trading while every archive waits for a refill, for longer than the resolvers have room for blocks.
 
+use keelhaul_store::{Call as StoreCall, Fault};
+
 use super::*;
 
 const BUFFER_BYTES: usize = 96 << 10;
@@ -130,6 +132,60 @@ fn spools_that_are_lost_or_damaged_at_any_moment_lose_nothing() -> Result<(), Vi
     Ok(())
 }
 
+/// Empties the archives in mid-flow beside a store that takes writes, but lets no refill end.
+fn trade_beside_a_slow_refill() -> Result<Run, Violation> {
+    let mut run = prune_the_log(Run::new(0))?;
+    run.cluster.store.fail_when(|call, key| {
+        (call == StoreCall::Read && key.contains("/registry/")).then_some(Fault::Passing)
+    });
+    wipe_the_archives(&mut run)?;
+    outlast_the_buffers(&mut run)?;
+    Ok(run)
+}
+
+#[test]
+fn what_is_acknowledged_during_a_refill_and_just_after_it_survives_the_loss_of_every_disk()
+-> Result<(), Violation> {
+    for has_refill_ended in [false, true] {
+        let mut run = trade_beside_a_slow_refill()?;
+        if has_refill_ended {
+            run.cluster.store.fail_when(|call, key| {
+                (call == StoreCall::Change && key.contains("/pieces/")).then_some(Fault::Passing)
+            });
+            run.wait(|run| {
+                let spooled = highest(run, Role::Archive, "spool_bytes");
+                (spooled > 0).then(|| format!("{spooled} bytes are spooled"))
+            })?;
+            run.pass(Duration::from_secs(2))?;
+        }
+        run.nemesis.keep_down(&run.cluster.of(Role::Gateway), &mut run.cluster);
+        run.pass(Duration::from_secs(2))?;
+        let executed = run.highest("executed_seq");
+        assert!(run.highest("backup_seq") < executed, "the pieces have it all");
+        let venue = Vec::from_iter(run.cluster.nodes().into_iter().filter(|id| id.role != Role::Ledger));
+        run.nemesis.keep_down(&venue, &mut run.cluster);
+        run.pass(Duration::from_secs(3))?;
+
+        run.cluster.store.fail_when(|_, _| None);
+        let report = run.with_sources(&[], |sources| keelhaul_recovery::rehearse(sources).report);
+        assert_eq!(report.kept.as_ref().map(|kept| kept.certain_through), Some(executed), "{report:?}");
+        run.recover_from(&[])?;
+        finish(run)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_backup_of_the_spools_goes_once_a_snapshot_stands_in_for_it() -> Result<(), Violation> {
+    let mut run = trade_beside_a_slow_refill()?;
+    let backup = run.cluster.venue_store().backup();
+    let count = || backup.list("spool").unwrap().len();
+    assert!(count() > 0);
+    run.cluster.store.fail_when(|_, _| None);
+    run.wait(|_| (count() > 0).then(|| format!("{} objects are left", count())))?;
+    finish(run)
+}
+
 /// A venue whose whole log is final, and how many transactions that has.
 fn old_venue() -> Result<(Run, u64), Violation> {
     let mut run = prune_the_log(Run::new(0))?;
@@ -191,4 +247,14 @@ fn the_backlogs_budget_holds_during_a_refill() -> Result<(), Violation> {
     let bytes = keelhaul_clearing::Packed::from_iter(unpublished.map(|it| it.0)).bytes().len() as u64;
     assert!((BUDGET_BYTES * 3 / 4..BUDGET_BYTES * 5 / 4).contains(&bytes), "{bytes} bytes waited");
     finish(run)
+}
+
+#[test]
+#[should_panic(expected = "trading has stopped")]
+fn known_issue_trading_goes_on_however_long_all_archives_wait_for_a_refill() {
+    let (mut run, age) = old_venue().unwrap();
+    let unrooted_max = age / 2;
+    run.cluster.scenario.archive.unrooted_max = unrooted_max;
+    let unrooted = trade_through_a_long_refill(&mut run).unwrap() - age;
+    assert!(unrooted > 2 * unrooted_max, "trading has stopped after {unrooted} transactions");
 }
