@@ -14,6 +14,8 @@ pub(crate) struct Anchors {
     newest: Option<Header>,
     /// The transaction after which the posters need the history, to compress it again.
     pub needed_after: Seq,
+    /// The last transaction that is final. They can also read those up to here from the tables.
+    pub finalized: Seq,
     /// Whether a signature vouches for the newest header, and so for all.
     is_signed: bool,
 }
@@ -21,17 +23,23 @@ pub(crate) struct Anchors {
 impl Anchors {
     pub fn read(ledger: &mut dyn LedgerSource) -> anyhow::Result<Self> {
         let finalized = ledger.head()?.finalized.height;
-        let needed_after = ledger.watermarks_at(finalized)?.segment.after.seq;
+        let marks = ledger.watermarks_at(finalized)?;
+        let (needed_after, finalized) = (marks.segment.after.seq, marks.published.seq);
         // This is asked first, since no unsigned entry counts after a signed one.
         let is_signed = ledger.standing()?.tip.is_signed;
-        Ok(Self { is_signed, newest: ledger.headers_from(BatchNumber(u64::MAX))?.pop(), needed_after })
+        Ok(Self {
+            is_signed,
+            newest: ledger.headers_from(BatchNumber(u64::MAX))?.pop(),
+            needed_after,
+            finalized,
+        })
     }
 
     /// Those of a ledger whose last entries cannot be believed.
     pub fn in_doubt(doubt: &Doubt, ledger: &mut dyn LedgerSource) -> anyhow::Result<Self> {
         let (newest, is_signed) = (doubt.binding_headers().last(), ledger.standing()?.tip.is_signed);
         let is_signed = is_signed && newest.is_none_or(|header| !doubt.covers(header.number));
-        Ok(Self { is_signed, newest, needed_after: doubt.needed_after(ledger)? })
+        Ok(Self { is_signed, newest, needed_after: doubt.needed_after(ledger)?, finalized: Seq(0) })
     }
 
     /// The last transaction that has a header.

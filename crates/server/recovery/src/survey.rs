@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, io};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use bytes::Bytes;
 use keelhaul_archive::{Batch, HistoryRecord, Remains, SpooledEntry};
 use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::Seq;
@@ -20,6 +21,7 @@ use keelhaul_store::VenueStore;
 
 use crate::{
     Assurances, Condition, Folder, Report, Sources, Stage,
+    annexes::TabledAnnexes,
     correction::{self, Doubt, Halts},
     keys::OldKeys,
     ledger::Anchors,
@@ -95,8 +97,10 @@ impl<'a> Survey<'a> {
         let store = sources.store.for_reading(lineage.generation).keeping(&lineage.tables_kept).skipping();
         let shown =
             anchors.as_ref().ok().filter(|_| !sources.assurances.corrects).map_or(Seq(0), Anchors::last);
+        let posted_after = anchors.as_ref().map_or(Seq(u64::MAX), |anchors| anchors.needed_after);
         let (mut tables, mended_after, backup) =
-            survey_store(&store, shown, sources.assurances, report).context("cannot read the store")?;
+            survey_store(&store, (shown, posted_after), sources.assurances, report)
+                .context("cannot read the store")?;
         let lacks_recovery = lineage.generation > sources.store.generation() && lineage.cuts.is_empty();
         let keys = OldKeys::new(&sources.keys, &lineage.recoveries, lacks_recovery);
         let later_backups = survey_later_backups(&store, marked).context("cannot read the store")?;
@@ -180,7 +184,32 @@ impl<'a> Survey<'a> {
             progress: sources.progress,
         };
         survey.begin_before_damaged_closes()?;
+        survey.leave_pruned_to_tables().context("cannot read the store")?;
         Ok(survey)
+    }
+
+    /// Archives that were short of room have pruned part of what the posters need, and the new ones could not hold it either.
+    /// So that stays in the tables, unless they lack any of it, or an earlier recovery has given a batch another annex.
+    fn leave_pruned_to_tables(&mut self) -> io::Result<()> {
+        let (backup, after) = (&self.archives[0].1, self.anchors.needed_after);
+        let pruned = backup.start.unwrap_or_default().min(self.anchors.finalized);
+        if pruned <= after || !backup.flaws.is_empty() || self.tables.whole_through(after) < pruned {
+            return Ok(());
+        }
+        let (spans, mut tabled) =
+            (self.batches.values().map(|it| it.header.first..=it.header.last), TabledAnnexes::default());
+        for span in spans.filter(|span| after < *span.start() && *span.end() <= pruned) {
+            let is_own = |sealed: Bytes| {
+                sealed.is_empty() || self.annex_keys.open(&sealed).is_some_and(|annex| annex.span() == span)
+            };
+            if !tabled.of(&self.tables, &self.annex_keys, &span)?.is_some_and(is_own) {
+                return Ok(());
+            }
+        }
+        if self.store.unread().is_empty() {
+            self.anchors.needed_after = pruned;
+        }
+        Ok(())
     }
 
     /// The checkpoints before which no header is missing, the newest first, each with the archive that has it.
@@ -375,7 +404,7 @@ impl<'a> Survey<'a> {
 /// Nothing is shown to the world before it is in the backup. So a backup that ends before that has lost its last pieces.
 fn survey_store(
     store: &VenueStore,
-    anchored: Seq,
+    (anchored, posted_after): (Seq, Seq),
     Assurances { accepts_lost_tables, .. }: Assurances,
     report: &mut Report,
 ) -> anyhow::Result<(Tables, Seq, Remains)> {
@@ -408,7 +437,7 @@ fn survey_store(
     // To read every file, or to make an old one again, takes as long as the venue is old. Storing needs none that is in
     // the index.
     let mended_after = if tables.are_short() && !accepts_lost_tables { Seq(0) } else { indexed };
-    let checked_after = backup_start.min(mended_after);
+    let checked_after = backup_start.min(mended_after).min(posted_after);
     let holes = tables.check(checked_after)?.iter();
     let mut flaws: Vec<_> =
         holes.map(|first| format!("the file from transaction {first} on is missing or damaged")).collect();

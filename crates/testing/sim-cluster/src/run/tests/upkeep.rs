@@ -194,9 +194,8 @@ fn a_backlog_that_only_the_tables_hold_is_published_with_its_annexes() -> Result
     run.cluster.check_chain()
 }
 
-#[test]
-fn archives_that_are_smaller_than_the_codecs_segment_prune_it_and_post_on_after_a_restart()
--> Result<(), Violation> {
+/// Sends more than the archives can hold, all within the codec's first segment.
+fn outgrow_the_archives() -> Result<Run, Violation> {
     let mut run = Run::new(0);
     run.cluster.scenario.poster_segment_bytes = Some(1 << 30);
     let mut run = season(run)?;
@@ -208,12 +207,52 @@ fn archives_that_are_smaller_than_the_codecs_segment_prune_it_and_post_on_after_
     assert_eq!(settlement(&mut run)?.unwrap().released, Seq(0), "the first segment has ended");
     for id in ARCHIVES {
         assert!(run.cluster.report(id).metric("pruned_seq") > 0, "{id} has the whole segment");
-        run.cluster.kill(id);
     }
+    Ok(run)
+}
+
+#[test]
+fn archives_that_are_smaller_than_the_codecs_segment_prune_it_and_post_on_after_a_restart()
+-> Result<(), Violation> {
+    let mut run = outgrow_the_archives()?;
+    ARCHIVES.into_iter().for_each(|id| run.cluster.kill(id));
     await_room(&mut run, 0)?;
     run.heal()?;
     run.await_finality()?;
     run.cluster.check_chain()
+}
+
+#[test]
+fn a_recovered_venue_fits_archives_that_are_smaller_than_the_codecs_segment() -> Result<(), Violation> {
+    let mut run = outgrow_the_archives()?;
+    let pruned = run.highest("pruned_seq");
+    let start = |store: &_| keelhaul_archive::Remains::of_backup(store).unwrap().start;
+    while start(&run.cluster.venue_store()) < Some(Seq(pruned)) {
+        assert!(run.cluster.world.now() < Duration::from_secs(600), "the backup is not pruned");
+        run.pass(Duration::from_secs(1))?;
+    }
+    let survivors = run.strike(disaster::Loss::Everything)?;
+    run.recover_from(&survivors)?;
+    assert!(start(&run.cluster.venue_store()) >= Some(Seq(pruned)), "the new backup has the whole segment");
+    await_room(&mut run, 0)?;
+    assert_none_is_full(&mut run, &ARCHIVES);
+    run.heal()?;
+    run.await_finality()?;
+    run.cluster.check_chain()
+}
+
+#[test]
+#[should_panic(expected = "publishing has stopped")]
+fn known_issue_publishing_outlives_a_lost_table_of_the_pruned_part_of_the_codecs_segment() {
+    let mut run = outgrow_the_archives().unwrap();
+    let first = run.cluster.store.list("transactions").unwrap().remove(0);
+    run.cluster.store.delete(&first.key).unwrap();
+    ARCHIVES.into_iter().for_each(|id| run.cluster.kill(id));
+    await_room(&mut run, 0).unwrap();
+    let end = Seq(run.highest("executed_seq"));
+    run.is_trading = false;
+    run.pass(Duration::from_secs(20)).unwrap();
+    assert!(settlement(&mut run).unwrap().unwrap().certified >= end, "publishing has stopped");
 }
 
 /// With small segments, a restarted archive has little to compress again.
