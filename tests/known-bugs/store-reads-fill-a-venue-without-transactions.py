@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Full disks end by themselves. A venue that has yet to have a transaction is only read, and each read adds an entry to the log.
+"""Full disks end by themselves. A venue that has no transaction yet is read, and each read adds an entry to the log.
 
-A correct archive prunes those entries, and the first transaction is taken. CONTROL=1 makes some transactions first. It takes five
-to ten minutes.
+A correct archive prunes those entries, and the first transaction is taken. CONTROL=1 makes some transactions first.
+It takes five to ten minutes.
 """
 
 import http.client
@@ -18,8 +18,9 @@ DISK_MB, ENTRY_BYTES = 64, 210
 
 def read(url, key):
     connection = http.client.HTTPConnection(url.removeprefix("http://"))
+    headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
     while True:
-        connection.request("POST", "/v1/query", '{"accounts": [0]}', {"Authorization": f"Bearer {key}", "Content-Type": "application/json"})
+        connection.request("POST", "/v1/query", '{"accounts": [0]}', headers)
         connection.getresponse().read()
 
 
@@ -46,10 +47,9 @@ def scenario(venue):
                 break
             time.sleep(10)
         [it.kill() for it in readers]
-        codes = []
-        if not within(60, lambda: codes.append(code_of(venue.submit(0, [op("open_accounts", first=99, broker=1)]))) or codes[-1] == "ok", 1):
-            status, files = venue.get("/v1/status"), sorted((it.name, it.stat().st_size >> 20) for it in venue.data("archive-0").rglob("history-*"))
-            return f"{codes[-1]} for 60 s, at { {it: status[it] for it in ('sequenced', 'final', 'stored')} }; MiB kept: {files}"
+        opening = [op("open_accounts", first=99, broker=1)]
+        if not within(60, lambda: code_of(venue.submit(0, opening)) == "ok", 1):
+            return f"{code_of(venue.submit(0, opening))} for 60 s, though the readers are gone"
     finally:
         [it.kill() for it in readers]
         venue.stop()
