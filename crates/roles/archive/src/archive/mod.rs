@@ -369,9 +369,8 @@ impl Archive {
             return Ok(());
         }
         let settlement = self.settlement.clone().unwrap_or_default();
-        // A file that was read back once and is refused now must not fill the disk.
         let in_tables =
-            if self.disk_watch.is_tight() { self.historian.stored() } else { self.historian.safely_stored() };
+            retention::InTables { stored: self.historian.stored(), safely: self.historian.safely_stored() };
         let needs = (&settlement, in_tables);
         let pressure = (self.disk_watch.is_tight(), self.is_pressed(now) || !self.may_peers_be_whole());
         retention::prune(&mut self.storage, &mut self.files, needs, &self.backup, pressure, now)?;
@@ -622,7 +621,7 @@ impl Node for Archive {
         }
         let mending_due = if self.opening.is_busy() { now } else { self.mend(now)? };
         if self.opening.is_busy() {
-            return Ok(self.only_spool(io));
+            return self.only_spool(io);
         }
         let mending_due = mending_due.min(self.tend_spool(now)?);
         self.storage.batches.finish_rooted(&mut self.files, now)?;
@@ -638,6 +637,7 @@ impl Node for Archive {
             self.compact(now)?,
             self.keep_history(io)?,
             self.back_up(now, io)?,
+            self.back_up_spool(now)?,
         ];
         let anchored = self.settlement.as_ref().map(|settled| settled.anchored);
         self.stages.review(&self.status(), self.storage.batches.rooted_seq(), anchored, now);
