@@ -10,4 +10,4 @@
 
 **Test.** `a_mirror_that_asks_seldom_is_healthy_but_not_on_an_answer_that_waited` in [node.rs](../../crates/roles/mirror/src/node.rs).
 
-**Cost.** None. A following sequencer whose own thread waits over a second for each sync is still unhealthy.
+**Cost.** None. A following sequencer [had the same fault](log-follower-with-slow-syncs-is-unhealthy.md).

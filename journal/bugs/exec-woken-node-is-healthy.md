@@ -14,5 +14,4 @@ We also thought of having the listener send its time, and the teller echo it. Th
 
 **Cost.** A node is healthy a second later after such a silence, but not after a start. The fix assumes that a node reads its sockets' backlog within that second, or hears a fresh head on another link.
 
-**Still open.** An independent test of the fix, by a model, got 200 from 7 of 28 probes that waited for a node to wake, against 12 before. A turn runs its tasks, and so the report, before the node has advanced. Advancing first after a pause should mend that, and was not tried. [The script](../../tests/known-bugs/exec-woken-node-says-healthy-once.py) shows it.
-That test also saw, once, that a following sequencer with syncs of 1.1 s was unhealthy in 12 of 14 polls. Its own sync passes for a silence. That came with this fix, and has no script.
+**What it left.** A waiting probe [still got 200 once](exec-woken-node-says-healthy-once.md), and [a slow sync passed for a silence](log-follower-with-slow-syncs-is-unhealthy.md).

@@ -1,9 +1,10 @@
 //! The logs do without a replica that is gone, and change their number of replicas.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, thread, time::Duration};
 
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::{NodeId, Role};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::{
@@ -72,6 +73,28 @@ fn a_power_cut_from_which_a_machine_never_returns_needs_resume_once() {
         let report = keelhaul(&dir, "resume --dir . --confirm");
         assert!(report.contains("They have resumed") && !report.contains("would still wait"), "{report}");
         restart_the_rest(&mut cluster);
+    });
+}
+
+#[test]
+fn beside_a_silent_sequencer_and_ledger_the_others_restart_on_sigterm_with_no_operator() {
+    let dir = TempDir::new().unwrap();
+    let mut cluster = start(&dir, Options::default());
+    Broker::new(&cluster.manifest()).trade_during(|traffic| {
+        replicas(2).into_iter().for_each(|id| cluster.pause(id).unwrap());
+        traffic.flows();
+        for id in replicas(1) {
+            let node = cluster.manifest().nodes.into_iter().find(|node| node.name == id.to_string());
+            kill_process(Pid::from_raw(node.unwrap().pid.unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+            while cluster.ended().is_empty() {
+                thread::sleep(Duration::from_millis(10));
+            }
+            cluster.restart(id).unwrap();
+        }
+        assert!(replicas(0).into_iter().all(|id| cluster.metric(id, "log_excused_voters") == Some(1.0)));
+        cluster.wait_until_ready(&replicas(1)).unwrap();
+        traffic.flows();
+        replicas(2).into_iter().for_each(|id| cluster.resume(id).unwrap());
     });
 }
 

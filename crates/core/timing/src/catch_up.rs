@@ -58,6 +58,14 @@ impl<Head> CatchUp<Head> {
         }
     }
 
+    /// Notes that the node has spent this long on its own disk since it was last told, which is then no silence. A wait that
+    /// alone would make it unhealthy may have been a pause.
+    pub fn note_sync(&mut self, took: Time) {
+        if let Some((_, read_at)) = self.last_told.as_mut().filter(|_| took < HEALTHY_LAG_MAX) {
+            *read_at += took;
+        }
+    }
+
     /// Forgets what it had reached, as the node may now hold less.
     pub fn start_over(&mut self) {
         (self.goal, self.current_as_of, self.is_current) = (None, None, false);
@@ -101,4 +109,17 @@ fn heads_that_waited_in_a_socket_make_no_node_current() {
     assert!(tell(92, 91, 34_200));
     // A log that was restored has a lower head for good.
     assert!((35_000..45_000).step_by(500).all(|now_ms| tell(50, 91, now_ms)));
+}
+
+#[test]
+fn a_slow_sync_is_no_silence_but_a_pause_during_one_is() {
+    let (mut catch_up, mut now) = (CatchUp::default(), Time::ZERO);
+    let turns = [1_100, 1_100, 1_100, 1_100, 1_100, 1_100, 6_000, 10, 1_100, 1_100].map(|sync_ms| {
+        catch_up.hear_told(1, now);
+        catch_up.note_sync(Time::from_millis(sync_ms));
+        now += Time::from_millis(sync_ms);
+        catch_up.review(now, |_| true);
+        catch_up.is_current()
+    });
+    assert_eq!(turns, [true, true, true, true, true, true, false, false, false, true]);
 }

@@ -202,6 +202,11 @@ impl Ledger {
         Ok(survey)
     }
 
+    /// See [`Replica::prepare_to_stop`].
+    pub fn prepare_to_stop(&mut self, io: &mut dyn Io) -> bool {
+        self.replica.prepare_to_stop(io)
+    }
+
     /// Answers the reads that a majority has confirmed, and says when to look again.
     fn serve_reads(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         while let Some((author, request, caller)) =

@@ -3,10 +3,16 @@
 //! It excuses a replica that is gone, so that the others can restart without it, and counts it again when it is back. It
 //! also brings the voters into line with the cluster's configuration. A wrong guess at who is gone is safe, but it costs
 //! a spare. So every replica tells the leader whom it hears, and one that any of them hears is not gone.
+//!
+//! The spare is worth less than a restart that is about to happen. So a replica that is told to stop says so, and if there is
+//! no quorum without it, it stays until the silent have been excused.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_protocol::{Io, timing::Periodic};
+use keelhaul_protocol::{
+    Io,
+    timing::{FAILOVER_MAX, Periodic},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -37,6 +43,10 @@ pub struct Attendance {
     present_at: BTreeMap<Peer, Duration>,
     /// Those that an operator has called gone, and that have not been heard since.
     given_up: Peers,
+    /// When each replica, this one too, last said that it is about to stop.
+    stopping_at: BTreeMap<Peer, Duration>,
+    /// When this one first did.
+    stopping_since: Option<Duration>,
     reports: BTreeMap<Peer, (Sightings, Duration)>,
     report_timer: Periodic,
 }
@@ -48,6 +58,8 @@ impl Attendance {
             heard_at: BTreeMap::new(),
             present_at: BTreeMap::new(),
             given_up: Peers::NONE,
+            stopping_at: BTreeMap::new(),
+            stopping_since: None,
             reports: BTreeMap::new(),
             report_timer: Periodic::new(settings.election()),
         }
@@ -66,6 +78,27 @@ impl Attendance {
 
     pub fn on_report(&mut self, member: &Member, from: Peer, sightings: Sightings) {
         self.reports.insert(from, (sightings, member.now()));
+    }
+
+    pub fn on_stopping(&mut self, member: &Member, peer: Peer) {
+        self.stopping_at.insert(peer, member.now());
+    }
+
+    /// Says that this replica is about to stop. Returns whether the others will go on without it, or else its next start
+    /// will wait only for those that answer or are being stopped too.
+    pub fn prepare_to_stop(&mut self, member: &Member, io: &mut dyn Io) -> bool {
+        self.on_stopping(member, member.raft.id);
+        member.broadcast(&PeerMessage::Stopping, io);
+        let since = *self.stopping_since.get_or_insert(member.now());
+        let [heard, present] = [&self.heard_at, &self.present_at].map(|it| those(it, |at| at > since));
+        let stopping = self.stopping(member);
+        member.is_quorum(present - stopping)
+            || (member.roster.awaited - heard - stopping).is_empty()
+                && member.roster.since <= member.committed()
+    }
+
+    fn stopping(&self, member: &Member) -> Peers {
+        those(&self.stopping_at, |at| member.now() < at + FAILOVER_MAX)
     }
 
     /// Takes an operator's word that these are gone.
@@ -108,14 +141,17 @@ impl Attendance {
     }
 
     fn own_sightings(&self, member: &Member, io: &dyn Io) -> Sightings {
+        let present = those(&self.present_at, |at| member.timers.is_recent(at)) | Peers::only(member.raft.id);
+        // One that has already ended is no longer present, and is no reason for haste.
+        let stopping = self.stopping(member) & present;
+        let is_urgent = !stopping.is_empty() && !member.is_quorum(present - stopping);
         let is_gone = |peer: &Peer| {
             let silence = member.now() - self.heard_at.get(peer).copied().unwrap_or_default();
             silence >= self.silence_max
+                || silence >= FAILOVER_MAX && is_urgent
                 || silence >= self.silence_max / STOPPED_HASTE && io.has_stopped(member.node_of(*peer))
         };
         let gone = self.given_up | member.peers().iter().filter(is_gone).collect();
-        let present = self.present_at.iter().filter(|&(_, &at)| member.timers.is_recent(at));
-        let present: Peers = present.map(|(&peer, _)| peer).chain([member.raft.id]).collect();
         Sightings { present: present - gone, gone }
     }
 
@@ -155,4 +191,8 @@ impl Attendance {
         let mut steps = member.peers().iter().filter_map(|peer| Some(roster.with(peer, step(peer)?)));
         steps.find(|next| next.is_quorum(present))
     }
+}
+
+fn those(moments: &BTreeMap<Peer, Duration>, is_meant: impl Fn(Duration) -> bool) -> Peers {
+    moments.iter().filter(|&(_, &at)| is_meant(at)).map(|(&peer, _)| peer).collect()
 }

@@ -59,7 +59,7 @@ enum Resignation {
 #[derive(Clone, Copy, Debug)]
 struct Follower {
     heard_at: Duration,
-    /// Since when it has answered without a gap of an election timeout.
+    /// Since when it has answered without a gap of an election timeout, and has been quick enough to keep the lead.
     steady_since: Duration,
 }
 
@@ -94,6 +94,9 @@ pub struct Election {
     handover_delay: Backoff,
     /// The site for which this replica last resigned, until that has shown that it can keep the lead.
     handed_to: Option<Site>,
+    /// When each peer last resigned for being slower than its heir. That may come with leading, so its score as a follower
+    /// proves nothing, and it is not handed the lead for the longest delay, unless it restarts.
+    outranked_at: BTreeMap<Peer, Duration>,
     /// When this replica began to follow the last leader.
     followed_since: Duration,
     /// The furthest that a leader has said the log is committed.
@@ -122,6 +125,7 @@ impl Election {
             voters: BTreeMap::new(),
             handover_delay: Backoff::new(HANDOVER_DELAY_MIN, HANDOVER_DELAY_MAX),
             handed_to: None,
+            outranked_at: BTreeMap::new(),
             followed_since: Duration::ZERO,
             leader_committed: 0,
             leader_silences: Histogram::default(),
@@ -137,6 +141,13 @@ impl Election {
         let Some(&site) = self.sites.get(&peer) else { return (true, Site(u16::MAX)) };
         let mut neighbours = self.sites.iter().filter(|(_, theirs)| **theirs == site);
         (neighbours.all(|(&neighbour, _)| self.ranking.is_remote(member, neighbour)), site)
+    }
+
+    /// Whether one member should leave the lead to another. The gateways are in the preferred site, so to lead from
+    /// elsewhere costs each of their requests a trip there and back.
+    fn is_clearly_worse(&self, member: &Member, leader: Peer, heir: Peer) -> bool {
+        let leaves_the_site = self.preference(member, leader) < self.preference(member, heir);
+        self.ranking.is_clearly_worse(member, leader, heir, leaves_the_site)
     }
 
     /// Hands a peer's message to Raft, and sets the timers by what it did.
@@ -206,7 +217,10 @@ impl Election {
         }
     }
 
-    pub fn on_resignation(&mut self, member: &Member, term: u64) {
+    pub fn on_resignation(&mut self, member: &Member, leader: Peer, term: u64, is_outranked: bool) {
+        if is_outranked {
+            self.outranked_at.insert(leader, member.now());
+        }
         if term == member.raft.term && !member.is_leader() {
             self.resigned_term = term;
             self.ranking.on_resignation(member);
@@ -231,6 +245,7 @@ impl Election {
 
     /// Notes that a peer is recovering, so that no sync is the cause of its silence as a follower.
     pub fn on_recovering(&mut self, member: &Member, peer: Peer) {
+        self.outranked_at.remove(&peer);
         if member.is_unheard() {
             self.followers.remove(&peer);
         }
@@ -371,9 +386,10 @@ impl Election {
     }
 
     fn on_follower_heard(&mut self, member: &Member, from: Peer) {
-        let now = member.now();
+        let (now, own) = (member.now(), member.raft.id);
+        let is_too_slow = self.is_clearly_worse(member, from, own) && member.listed.contains(own);
         let follower = self.followers.entry(from).or_insert(Follower { heard_at: now, steady_since: now });
-        if now >= follower.heard_at + member.timers.timeout() {
+        if is_too_slow || now >= follower.heard_at + member.timers.timeout() {
             follower.steady_since = now;
         }
         follower.heard_at = now;
@@ -446,13 +462,16 @@ impl Election {
     fn cause_to_resign(&mut self, member: &Member, write_time: Duration, io: &dyn Io) -> Option<Resignation> {
         let now = member.now();
         let heir = (member.peers() & member.counted()).iter().min_by_key(|&peer| self.turn(member, peer));
-        let is_outranked = heir.is_some_and(|heir| self.ranking.is_outranked(member, heir));
+        let is_worse = heir.is_some_and(|heir| self.is_clearly_worse(member, member.raft.id, heir));
+        let is_outranked = self.ranking.is_outranked(member, is_worse);
         let mut heard =
             self.followers.iter().filter(|(_, follower)| now < follower.heard_at + member.timers.timeout());
         let is_leaving = !member.listed.contains(member.raft.id);
         let can_take_over = |(&peer, follower): (&Peer, &Follower)| {
             self.preference(member, peer) < self.preference(member, member.raft.id)
                 && member.counted().contains(peer)
+                && (is_leaving
+                    || self.outranked_at.get(&peer).is_none_or(|&at| now >= at + HANDOVER_DELAY_MAX))
                 && now
                     >= follower.steady_since
                         + if is_leaving { member.timers.timeout() } else { self.handover_delay.delay() }
@@ -489,7 +508,8 @@ impl Election {
             self.handed_to = Some(site);
         }
         self.ranking.on_resignation(member);
-        member.broadcast(&PeerMessage::Resign(member.raft.term), io);
+        let is_outranked = matches!(cause, Resignation::HeirIsQuicker);
+        member.broadcast(&PeerMessage::Resign { term: member.raft.term, is_outranked }, io);
         member.step_down(member.raft.term);
         // The others have had the time of its silence to go first.
         let silence = member.unheard_since.map_or(Duration::ZERO, |since| member.now() - since);

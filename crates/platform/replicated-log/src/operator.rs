@@ -4,7 +4,7 @@
 //! An operator's command takes a [`Survey`] of each replica that answers, decides here what to tell them, and hands each
 //! its [`Order`]. An order names the incarnation that was surveyed, so it does nothing to a replica that has restarted.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use keelhaul_protocol::{
     NodeId,
@@ -28,6 +28,10 @@ pub struct Survey {
     pub(crate) is_unmarked: bool,
     /// The term and the index of its last entry.
     pub last: (u64, LogIndex),
+    /// The same of the last that it knows to be committed.
+    pub(crate) committed: (u64, LogIndex),
+    /// The peers that answer it.
+    pub(crate) hears: Vec<NodeId>,
     /// Why it cannot help to commit, if it cannot.
     pub outage: Option<Outage>,
     /// Whether it holds anything that to begin from nothing would contradict.
@@ -130,11 +134,53 @@ pub fn bootstrap_among(surveys: &Surveys, voters: &[NodeId]) -> Result<Vec<(Node
     Ok(bootstrap(&surveys)?.into_iter().map(among).collect())
 }
 
-/// The orders that let the replicas which answer go on without the others. There are none if the log is at work.
+/// The orders that let the replicas which answer, and hear each other, go on without the others. There are none if the log is at work.
 pub fn resume(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
     if has_started(surveys).is_ok() {
         return Ok(Vec::new());
     }
+    let in_touch = without_the_cut_off(surveys);
+    let cut_off = || answers(surveys).filter(|(id, _)| in_touch[id].is_none());
+    let orders = go_on_without_the_silent(&in_touch).map_err(|refusal| match cut_off().next() {
+        // Those that have only just started will soon be in touch.
+        Some((id, _)) => {
+            let (Refusal::NotYet(reason) | Refusal::Never(reason)) = refusal;
+            Refusal::NotYet(format!("{id} is cut off from the others, and without it {reason}"))
+        }
+        None => refusal,
+    })?;
+    let best = answers(&in_touch).map(|(_, survey)| survey.last).max();
+    match cut_off().find(|(_, survey)| Some(survey.committed) > best) {
+        Some((id, Survey { committed: (_, index), .. })) => Err(Refusal::Never(format!(
+            "{id} is cut off from the others, and holds committed entry {}, which they lack: restore its links",
+            index.0
+        ))),
+        None => Ok(orders),
+    }
+}
+
+/// The surveys of a group in which all hear each other, as if the rest did not answer. Whoever lacks the most links is left
+/// out first, and of two such, the one with the worse log.
+pub fn without_the_cut_off(surveys: &Surveys) -> Surveys {
+    let mut group = surveys.clone();
+    loop {
+        let links_lacked = |id: NodeId, own: &Survey| {
+            // An answer shows that a link works both ways, and a replica that is recovering answers no ping.
+            let is_apart = |&(peer, theirs): &(NodeId, &Survey)| {
+                peer != id && !own.hears.contains(&peer) && !theirs.hears.contains(&id)
+            };
+            answers(&group).filter(is_apart).count()
+        };
+        let ranks =
+            answers(&group).map(|(id, it)| (links_lacked(id, it), Reverse((it.is_whole(), it.last)), id));
+        match ranks.max() {
+            Some((1.., _, id)) => group.insert(id, None),
+            _ => return group,
+        };
+    }
+}
+
+fn go_on_without_the_silent(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
     // The others copy the best log before they join, so it alone must hold what the witnesses do.
     let best = answers(surveys).max_by_key(|(_, survey)| survey.last);
     let voters = voters_by(best.map(|(_, best)| best), surveys);
@@ -179,12 +225,14 @@ pub fn resume_accepting_loss(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, 
         survey.objection.take_if(is_accepted);
     }
     let orders = resume(&surveys)?;
-    let acceptances = answers(&surveys).map(|(id, survey)| (id, survey.order(Decision::AcceptLoss)));
-    Ok(acceptances.filter(|_| !orders.is_empty()).chain(orders.clone()).collect())
+    let accept = |(id, order): &(NodeId, Order)| (*id, Order { decision: Decision::AcceptLoss, ..*order });
+    Ok(orders.iter().map(accept).chain(orders.clone()).collect())
 }
 
-/// Whether the replicas that answer could all restart without the others. It holds too if they keep no roster, and so never will.
+/// Whether the replicas that answer, and hear each other, could all restart without the others. It holds too if they keep no
+/// roster, and so never will.
 pub fn have_excused_the_silent(surveys: &Surveys) -> Result<(), Refusal> {
+    let surveys = &without_the_cut_off(surveys);
     let mut awaited = answers(surveys).flat_map(|(_, survey)| survey.awaited.iter().flatten());
     match awaited.find(|id| surveys.get(id).is_none_or(Option::is_none)) {
         Some(id) => Err(Refusal::NotYet(format!("a restart would still wait for {id}"))),

@@ -167,10 +167,16 @@ impl Ranking {
         best(peer).zip(least).is_some_and(|(own, least)| own > 2 * least + REMOTE_MARGIN)
     }
 
+    /// Compares this replica and a peer, either way round. With `counts_the_trip`, the heir must also make up for their distance.
+    pub fn is_clearly_worse(&self, member: &Member, leader: Peer, heir: Peer, counts_the_trip: bool) -> bool {
+        let peer = if leader == member.raft.id { heir } else { leader };
+        let trip = self.rivals.get(&peer).and_then(|it| it.distance).filter(|_| counts_the_trip);
+        let scores = self.score(member, leader).zip(self.score(member, heir));
+        scores.is_some_and(|(own, heirs)| own > heirs + MARGIN_MIN.max(heirs / 2) + trip.unwrap_or_default())
+    }
+
     /// Whether this replica leads, and has been clearly worse than its heir for long enough.
-    pub fn is_outranked(&mut self, member: &Member, heir: Peer) -> bool {
-        let scores = self.score(member, member.raft.id).zip(self.score(member, heir));
-        let is_worse = scores.is_some_and(|(own, heirs)| own > heirs + MARGIN_MIN.max(heirs / 2));
+    pub fn is_outranked(&mut self, member: &Member, is_worse: bool) -> bool {
         self.outranked_since =
             (is_worse && !member.timers.is_busy()).then(|| self.outranked_since.unwrap_or(member.now()));
         if member.now() > self.resigned_at + RESET_AFTER {

@@ -36,7 +36,11 @@ pub enum PeerMessage {
     /// A message of Raft itself.
     Raft(RaftMessage),
     /// From the leader of this term: elect another without waiting.
-    Resign(u64),
+    Resign {
+        term: u64,
+        /// Whether that is because it is much slower than its heir.
+        is_outranked: bool,
+    },
     /// Asks for a pong with the sender's clock. It says how quickly the sender would commit if it led.
     Ping {
         sent: Time,
@@ -72,6 +76,8 @@ pub enum PeerMessage {
     },
     /// From the leader of this term: it hears no quorum, and says no more until it does.
     Unheard(u64),
+    /// The sender's process is about to end.
+    Stopping,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

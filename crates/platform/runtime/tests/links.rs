@@ -50,7 +50,7 @@ impl Node for Listener {
     fn reconfigure(&mut self, _: &Topology) {}
 
     fn report(&self) -> Report {
-        Report::default()
+        Report::healthy()
     }
 }
 
@@ -484,6 +484,22 @@ fn faults_drop_repeat_and_reorder_messages() {
         assert!((0..=2).all(|count| (0..200).any(|number| copies(number) == count)));
         assert!(!numbers.is_sorted());
     }
+}
+
+#[test]
+fn a_report_that_waited_for_a_stopped_thread_does_not_say_what_the_node_believed_before() {
+    let [network, _] = Network::both();
+    let (ann, (queued, hears_queued)) = (network.start(ANN), mpsc::channel());
+    let threads = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let pause = move |_: &mut Listener, _: &mut dyn Io| {
+        hears_queued.recv().unwrap();
+        thread::sleep(keelhaul_protocol::timing::HEALTHY_LAG_MAX);
+    };
+    ann.handle.cast(pause).unwrap();
+    let (report, _) =
+        threads.block_on(async { tokio::join!(ann.handle.report(), async { queued.send(()) }) });
+    assert!(report.unwrap().not_ready.is_some_and(|why| why.contains("woken")));
+    until(|| threads.block_on(ann.handle.report()).unwrap().is_ready());
 }
 
 #[test]

@@ -133,6 +133,11 @@ impl Sequencer {
         Ok(survey)
     }
 
+    /// See [`Replica::prepare_to_stop`]. One whose disk is exhausted can help to excuse nobody.
+    pub fn prepare_to_stop(&mut self, io: &mut dyn Io) -> bool {
+        self.disk_watch.is_exhausted() || self.replica.prepare_to_stop(io)
+    }
+
     /// Takes a reading of the store's clock, by which it tells a stop from a jump of the sequencers' own.
     pub fn hear_store_clock(&mut self, shown: impl Into<StoreTime>, io: &dyn Io) {
         self.clocks.hear_store(shown.into(), io);
@@ -377,13 +382,14 @@ impl Node for Sequencer {
         // What this burst brought goes out first, so that it does not wait for the next entries' fsync.
         self.publish(io)?;
         self.witnesses.review(&mut self.replica, &self.topology, io)?;
-        let committed = self.replica.committed();
+        let (committed, read_at) = (self.replica.committed(), io.now());
         let due = self.replica.advance(io)?;
         if self.replica.leading().is_some() {
             self.subscribers.push(&mut self.replica, io)?;
         }
         if let Some(head) = self.replica.head() {
-            self.catch_up.hear_told(head, io.now());
+            self.catch_up.hear_told(head, read_at);
+            self.catch_up.note_sync(io.now() - read_at);
         }
         self.catch_up.review(io.now(), |&head| self.replica.committed() >= head);
         if self.subscribers.has_more() || self.replica.committed() != committed {

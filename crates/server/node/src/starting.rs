@@ -45,7 +45,7 @@ pub(crate) fn bootstrap_orders(plan: &Plan) -> Result<Orders, Refusal> {
     Ok([operator::bootstrap(&survey(plan, Role::Ledger))?, sequencers].concat())
 }
 
-/// Says how the logs of the venue in `dir` stand, and if `is_confirmed`, has them go on without the silent replicas,
+/// Says how the logs of the venue in `dir` stand, and if `is_confirmed`, has them go on without those that are silent or cut off,
 /// or else by the time that most sequencers' clocks show. It never does both, as whoever has come to resume a log may not
 /// know that the clocks have jumped. If it `accepts_ledger_loss`, it is for the ledgers alone, and their floor does not hold.
 pub fn resume(dir: &Path, is_confirmed: bool, accepts_ledger_loss: bool) -> anyhow::Result<String> {
@@ -212,8 +212,16 @@ fn ask(plan: &Plan, id: NodeId, order: Option<&Order>) -> anyhow::Result<Survey>
 }
 
 fn describe(surveys: &Surveys, report: &mut String) -> std::fmt::Result {
+    let in_touch = operator::without_the_cut_off(surveys);
     surveys.iter().try_for_each(|(id, survey)| match survey {
         None => writeln!(report, "{id:<13}does not answer"),
+        Some(survey) if in_touch[id].is_none() => {
+            writeln!(
+                report,
+                "{id:<13}is cut off from the others, and its log ends at entry {}",
+                survey.last.1.0
+            )
+        }
         Some(survey) if !survey.is_whole() => match survey.last.1.0 {
             0 => writeln!(report, "{id:<13}has an empty disk"),
             last => writeln!(

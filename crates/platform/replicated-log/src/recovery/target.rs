@@ -85,8 +85,9 @@ impl Target {
         let [answered, whole, joined]: [Peers; 3] = [Stage::Empty, Stage::Whole, Stage::Joined].map(at_least);
         let own = Peers::only(member.raft.id);
         let accounted = answered | own | member.absent;
-        // An old disk may be from a time when there were far fewer replicas.
-        if !(roster.awaited - accounted).is_empty() || !accounted.are_most_of(member.listed) {
+        // An old disk may be from a time when there were far fewer replicas. But no roster has changed without a quorum.
+        let is_roster_current = roster.is_covered_by(joined) || accounted.are_most_of(member.listed);
+        if !(roster.awaited - accounted).is_empty() || !is_roster_current {
             return;
         }
         // The others get a moment too, as they may show that more disks are old than were allowed for.

@@ -54,6 +54,8 @@ impl Replica {
             },
             is_unmarked: self.member.log().is_unmarked(),
             last,
+            committed: (self.committed_term(), self.committed()),
+            hears: self.member.nodes_of(self.member.peers() - self.silent()),
             outage: self
                 .outage()
                 .or_else(|| self.leader().is_none().then(|| self.lack(OutageKind::NoLeader))),
@@ -64,6 +66,13 @@ impl Replica {
             voters: self.member.nodes_of(self.member.roster.voters),
             awaited: Some(self.member.nodes_of(self.member.roster.awaited)),
         })
+    }
+
+    /// Tells its peers that its process is about to end, and says whether it now may. Call it until then, for a few seconds at
+    /// most. It goes on working meanwhile, so that any replica which its next start would wait for in vain can be excused.
+    pub fn prepare_to_stop(&mut self, io: &mut dyn Io) -> bool {
+        self.begin_turn(io);
+        self.attendance.prepare_to_stop(&self.member, io) || self.outage().is_some()
     }
 
     /// What keeps this replica from helping to commit, if anything does for longer than an election takes.

@@ -17,5 +17,6 @@ mod roster_storms;
 mod rosters;
 mod slow_disks;
 mod stalling_disk;
+mod stopping;
 mod storms;
 mod twins;

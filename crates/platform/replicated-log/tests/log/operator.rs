@@ -140,3 +140,54 @@ fn a_majority_of_whole_disks_resumes_even_with_a_torn_entry_and_takes_the_others
     cluster.restart_empty(gone);
     cluster.settle();
 }
+
+#[test]
+fn resume_goes_on_without_those_that_the_operator_reaches_and_the_majority_does_not() {
+    for (size, restarted, rank) in [(3, 2, 0), (3, 2, 1), (3, 1, 1), (3, 3, 1), (5, 3, 0), (5, 1, 2)] {
+        let mut cluster = Cluster::new(size, 0);
+        let order = Vec::from_iter(cluster.ranks::<10>().into_iter().skip(rank).take(size));
+        let (apart, rest) = order.split_at(size / 2);
+        cluster.isolate(apart);
+        cluster.load_for(500);
+        rest.iter().chain(apart).take(restarted).for_each(|&index| cluster.start(index));
+        cluster.load_for(10);
+        cluster.assert_stands_still();
+        let orders = operator::resume(&cluster.survey()).unwrap();
+        cluster.give(orders);
+        let before = cluster.committed();
+        cluster.load_for(2_000);
+        assert!(cluster.committed() > before, "{restarted} of {size} restarted");
+        assert_eq!(operator::have_excused_the_silent(&cluster.survey()), Ok(()));
+        cluster.world.heal();
+        cluster.settle();
+    }
+}
+
+#[test]
+fn resume_leaves_out_no_replica_that_shows_a_commit_which_the_others_lack() {
+    let mut cluster = Cluster::new(3, 0);
+    let [apart, forgetful, lagging] = cluster.ranks();
+    let old_disk = cluster.disks[forgetful].snapshot();
+    cluster.isolate(&[lagging]);
+    cluster.load_for(200);
+    cluster.world.heal();
+    cluster.isolate(&[apart]);
+    cluster.disks[forgetful].restore(&old_disk);
+    cluster.start(forgetful);
+    cluster.load_for(10);
+    cluster.assert_stands_still();
+    assert!(matches!(operator::resume(&cluster.survey()), Err(Refusal::Never(_))));
+    cluster.world.heal();
+    cluster.settle();
+}
+
+#[test]
+fn resume_gives_no_order_while_no_two_replicas_hear_each_other() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.all().for_each(|index| cluster.isolate(&[index]));
+    cluster.load_for(10);
+    cluster.assert_stands_still();
+    assert!(
+        matches!(operator::resume(&cluster.survey()), Err(Refusal::NotYet(why)) if why.contains("cut off"))
+    );
+}

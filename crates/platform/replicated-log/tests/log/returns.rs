@@ -52,6 +52,49 @@ fn the_first_site_waits_ever_longer_though_two_others_take_turns_at_replacing_it
     assert_eq!(waits, [5, 5, 10, 10, 20, 20]);
 }
 
+/// Puts the preferred site this far from the two others, which are neighbours.
+fn set_round_trip_of_the_first_site(cluster: &mut Cluster, round_trip_ms: u64) {
+    for (from, to) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
+        cluster.world.set_distance(node(from), node(to), Duration::from_micros(500 * round_trip_ms));
+    }
+}
+
+#[test]
+fn the_first_site_keeps_the_lead_if_a_trip_to_a_quicker_one_would_cost_more_than_it_saves() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.spread_over_sites();
+    set_round_trip_of_the_first_site(&mut cluster, 6);
+    cluster.world.run_for(Duration::from_secs(25));
+    let before = cluster.elections();
+    cluster.world.run_for(Duration::from_secs(150));
+    assert_eq!((cluster.ranks(), cluster.elections()), ([0], before));
+}
+
+/// Stalls the preferred replica for two thirds of the time, but never for as long as a timeout.
+fn stall_the_first_site(cluster: &mut Cluster, seconds: u64, only_as_leader: bool) {
+    for _ in 0..seconds * 1000 / 45 {
+        let stalls = !only_as_leader || cluster.ranks() == [0];
+        cluster.world.set_paused(node(0), stalls);
+        cluster.world.run_for(Duration::from_millis(30));
+        cluster.world.set_paused(node(0), false);
+        cluster.world.run_for(Duration::from_millis(15));
+    }
+}
+
+#[test]
+fn the_first_site_is_not_handed_a_lead_that_it_would_give_up_as_the_slower() {
+    for only_as_leader in [false, true] {
+        let mut cluster = Cluster::new(3, 0);
+        cluster.spread_over_sites();
+        cluster.world.run_for(Duration::from_secs(25));
+        let before = cluster.elections();
+        stall_the_first_site(&mut cluster, if only_as_leader { 150 } else { 400 }, only_as_leader);
+        assert_eq!(cluster.elections(), before + 1, "only as leader: {only_as_leader}");
+        cluster.world.run_for(Duration::from_secs(180));
+        assert_eq!(cluster.ranks(), [0]);
+    }
+}
+
 #[test]
 fn a_replica_behind_a_slow_link_is_sent_little_more_than_it_lacks() {
     const ENTRY_BYTES: usize = 60_000;

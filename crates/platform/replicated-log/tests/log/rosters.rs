@@ -44,7 +44,7 @@ impl Cluster {
     }
 
     /// Whether any of its files has a roster in its name.
-    fn has_roster(&self, index: usize) -> bool {
+    pub fn has_roster(&self, index: usize) -> bool {
         self.disks[index].list().unwrap().iter().any(|name| name.matches('-').count() > 5)
     }
 
@@ -393,6 +393,37 @@ fn newcomers_that_never_start_cost_no_spare() {
     cluster.black_out(&[0, 1, 2]);
     cluster.settle();
     cluster.world.kill(node(0));
+    cluster.settle();
+}
+
+#[test]
+fn newcomers_that_never_start_hold_up_no_restart_beside_an_excused_replica() {
+    for rank in 0..2 {
+        let (mut cluster, ranks) = Cluster::after_a_loss(0);
+        cluster.resize(5);
+        [3, 4].into_iter().for_each(|index| cluster.world.kill(node(index)));
+        cluster.load_for(1_000);
+        cluster.start(ranks[rank]);
+        assert_the_majority_commits(&mut cluster);
+    }
+}
+
+/// Neither has run on, so their roster of three may be an old one.
+#[test]
+fn two_old_disks_of_five_do_not_go_on_by_their_roster_of_three() {
+    let (mut cluster, [first, second, excused]) = Cluster::after_a_loss(0);
+    let old_disks = [first, second].map(|index| (index, cluster.disks[index].snapshot()));
+    cluster.start(excused);
+    cluster.resize(5);
+    cluster.await_roster();
+    cluster.isolate(&[first, second]);
+    for (index, old_disk) in &old_disks {
+        cluster.disks[*index].restore(old_disk);
+        cluster.start(*index);
+    }
+    cluster.load_for(2_000);
+    assert!(!cluster.is_ready(first) && !cluster.is_ready(second));
+    cluster.world.heal();
     cluster.settle();
 }
 

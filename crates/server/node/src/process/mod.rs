@@ -1,6 +1,6 @@
 //! One node's process. The role has a thread to itself, except that a gateway shares its port's. The main thread
 //! accepts HTTP connections and watches the configuration file. Every role must survive a crash, so a signal simply ends it. Only a gateway, whose
-//! clients would be left in doubt, stops in good order on SIGTERM.
+//! clients would be left in doubt, and a replica, whose next start might have to wait, stop in good order on SIGTERM.
 
 mod config_watcher;
 pub(crate) mod data_dir;
@@ -20,17 +20,19 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread,
+    time::Duration,
 };
 
 use anyhow::Context;
 use axum::Router;
 use keelhaul_http_server::{Budgets, Routes, Stopping};
-use keelhaul_protocol::{Fatal, Node, Role};
+use keelhaul_protocol::{Fatal, Io, Node, Role};
 use keelhaul_runtime::{Handle, Runtime, Sockets};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::oneshot,
+    time::{sleep, timeout},
 };
 
 use crate::{Config, ConfigFile, files::retry_until_released};
@@ -50,6 +52,9 @@ const GATEWAY_SHARED_THREADS_MAX: usize = 4;
 const GATEWAY_FEW_CORES: usize = 4;
 /// All the connections of a country's brokers may return to one gateway at once.
 const GATEWAY_ANONYMOUS_CONNECTIONS: usize = 20_480;
+/// A replica needs under two seconds to have a silent peer excused, unless a disk is slow or only some links are down.
+const REPLICA_STOP_TIME_MAX: Duration = Duration::from_secs(5);
+const REPLICA_STOP_POLL_PERIOD: Duration = Duration::from_millis(10);
 
 /// Runs the node that a configuration file describes. It returns if the node fails, or has stopped in good order.
 pub fn run(file: ConfigFile, data_dir: &Path) -> anyhow::Result<()> {
@@ -141,6 +146,29 @@ impl Process {
             stopping.cancel();
         });
         Ok(())
+    }
+
+    /// Has SIGTERM end a replica's process only once `prepare` says that it may.
+    fn prepare_on_sigterm<N: Node + 'static>(
+        &self,
+        handle: Handle<N>,
+        prepare: fn(&mut N, &mut dyn Io) -> bool,
+    ) {
+        let Ok(mut sigterm) = signal(SignalKind::terminate()) else { return };
+        self.exits_on_sigterm.store(false, Ordering::SeqCst);
+        tokio::spawn(async move {
+            sigterm.recv().await;
+            tracing::info!("stopping on SIGTERM");
+            let prepared = async {
+                while handle.call(prepare).await == Ok(false) {
+                    sleep(REPLICA_STOP_POLL_PERIOD).await;
+                }
+            };
+            if timeout(REPLICA_STOP_TIME_MAX, prepared).await.is_err() {
+                tracing::warn!("a silent replica was not excused in time, so the next start may wait for it");
+            }
+            signal_hook::low_level::exit(128 + SIGTERM)
+        });
     }
 }
 

@@ -46,7 +46,8 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             let (settings, disk) = (config.settings()?, data.patient_disk()?);
             let halt_keys = process.watcher.halt_keys.clone();
             let venue = config.venue.clone();
-            let api = |handle, routes: Router| {
+            let api = |handle: Handle<Leaseholder<Sequencer>>, routes: Router| {
+                process.prepare_on_sigterm(handle.clone(), |host, io| host.node().prepare_to_stop(io));
                 operator_api::routes(
                     handle,
                     process.watcher.operator_hashes.subscribe(),
@@ -98,6 +99,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             let (settings, disk, venue) =
                 (config.settings()?, data.patient_disk()?, process.watcher.token_hashes.subscribe());
             let api = |handle: Handle<_>, routes: Router| {
+                process.prepare_on_sigterm(handle.clone(), Ledger::prepare_to_stop);
                 operator_api::routes(
                     handle.clone(),
                     process.watcher.operator_hashes.subscribe(),
