@@ -36,7 +36,11 @@ pub enum PeerMessage {
     /// A message of Raft itself.
     Raft(RaftMessage),
     /// From the leader of this term: elect another without waiting.
-    Resign(u64),
+    Resign {
+        term: u64,
+        /// Whether that is because it is much slower than its heir.
+        is_outranked: bool,
+    },
     /// Asks for a pong with the sender's clock. It says how quickly the sender would commit if it led.
     Ping {
         sent: Time,
@@ -46,6 +50,8 @@ pub enum PeerMessage {
         sent: Time,
         /// What the slower of the sender's last two writes took. It says nothing during the next.
         sync_time: Time,
+        /// Where its log ends. It votes for nobody whose log ends sooner.
+        last: Position,
     },
     /// From a replica that is recovering: what is the state of your log?
     RecoveryRequest(RecoveryRequest),
@@ -72,6 +78,8 @@ pub enum PeerMessage {
     },
     /// From the leader of this term: it hears no quorum, and says no more until it does.
     Unheard(u64),
+    /// The sender's process is about to end.
+    Stopping,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
