@@ -20,6 +20,7 @@ If you read only a few, read these, in this order:
 **The repairs of version 0.6**
 
 - [A revoked key behind a cut](a-revoked-key-behind-a-cut.md)
+- [A third review of changed tests, and of three arguments](a-third-review-of-changed-tests.md)
 - [Carrying the minute](carrying-the-minute.md)
 - [Copying blocks](copying-blocks.md)
 - [Dry runs that resume](dry-runs-that-resume.md)
@@ -32,6 +33,8 @@ If you read only a few, read these, in this order:
 - [One rule for CSV](one-rule-for-csv.md)
 - [Other allocators](other-allocators.md)
 - [Past the library](past-the-library.md)
+- [Pruning the codec's segment](pruning-the-codecs-segment.md)
+- [Readmitting without a quorum](readmitting-without-a-quorum.md)
 - [Records that only grow](records-that-only-grow.md)
 - [Searching past removed keys](searching-past-removed-keys.md)
 - [Skipping a rule's loops](skipping-loops.md)

@@ -72,4 +72,4 @@ Each returning gateway also refused calls for 20 s, as its port was full of conn
 
 - Some feeds were 17 to 42 s late after a gateway was lost or cut off, in runs 5, 6, 10, 12 and 13. Without that, their p99 was half a second.
 - For 15 s after a resolver's power cut, gateways turned its new process away as a second one of its name. It was loading anyway.
-- Without any fault, the ledgers' lead went to the other site and back about once a minute.
+- Without any fault, the ledgers' lead went to the other site and back about once a minute. [That is fixed](bugs/log-lead-goes-back-and-forth-between-sites.md).

@@ -45,14 +45,17 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`1,250,Smith` and `12;50.00` were paid short](csv-row-with-two-faults-is-paid-short.md)
 - [Payments above the header were dropped, and a title was taken for the header](csv-rows-above-the-header-are-dropped.md)
 - [Rows before a second header were dropped](csv-rows-before-a-second-header-are-dropped.md)
+- [At level 5, a file whose applied rows were respelled "differs"](csv-same-captures-differ-at-level-5.md)
 - [`1,250,000.00` and `12,50 € net` were paid short](csv-split-amount-is-still-paid-short.md)
 - [One stray quote dropped all later rows](csv-stray-quote-swallows-rows.md)
 - [25,000 units of a fund were moved as 25](csv-thousands-are-paid-as-decimals.md)
+- [An amount could wrap in a release](exec-amounts-wrap-in-releases.md)
 - [Large dry runs delayed others' payments](exec-dry-runs-delay-others-payments.md)
 - [A resolver that reloaded took twice its memory](exec-reload-keeps-two-states.md)
 - [Calls whose loops were skipped were struck for time that they never took](exec-skipped-calls-are-struck-for-their-cost.md)
 - [A rule that turns slow stalls the venue for seconds (open)](exec-sleeper-stalls-for-seconds.md)
 - [A node that woke was healthy while far behind](exec-woken-node-is-healthy.md)
+- [A node that woke was healthy once](exec-woken-node-says-healthy-once.md)
 - [A rule's native code could take far longer than its cost allows, unwatched](exec-work-sinks-into-an-unwatched-loop.md)
 - [`feed --generation` missed a recovery](feed-command-misses-a-recovery.md)
 - [A frozen issuer's broker saw the totals of others' orders](frozen-issuers-broker-sees-others-orders.md)
@@ -70,6 +73,10 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A second copy of `iso20022` could end as it took over](iso-second-copy-ends-as-it-takes-over.md)
 - [A deaf leader blocked elections on slow disks](log-deaf-leader-blocks-elections.md)
 - [Five sequencers elected for a slow sync](log-five-sequencers-elect-for-a-slow-sync.md)
+- [A following sequencer with slow syncs kept up, but was unhealthy](log-follower-with-slow-syncs-is-unhealthy.md)
+- [The lead went back and forth between two sites](log-lead-goes-back-and-forth-between-sites.md)
+- [Listed newcomers held up a restart beside an excused replica](log-listed-newcomers-cost-the-spare.md)
+- [`resume` waited for a replica that was cut off](log-resume-waits-for-a-cut-off-replica.md)
 - [Slow disks bring copies and elections](log-slow-disks-bring-copies-and-elections.md)
 - [Slow followers take 256 KiB a sync](log-slow-followers-take-256-kib-a-sync.md)
 - [Looking ahead stopped at the end of each batch](looking-ahead-stopped-at-each-batch.md)
@@ -81,6 +88,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Each statement stopped the resolver](reads-each-statement-stopped-the-resolver.md)
 - [Feeds that caught up delayed the live ones](reads-feeds-that-catch-up-delay-live-feeds.md)
 - [One broker's holds made another's list of fails `unavailable`](reads-holds-make-anothers-fails-unavailable.md)
+- [A statement that is newest first crawled](reads-newest-first-statement-crawls.md)
 - [Statements were refused while merging lagged](reads-statements-were-refused-while-merging-lagged.md)
 - [Every trade with a fee went to every gateway](reads-trades-with-a-fee-went-to-every-gateway.md)
 - [`recover` asked for what could not be given](recovery-asks-for-what-cannot-be-given.md)
@@ -111,11 +119,13 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A stolen archive can stop the base ledger](settle-stolen-archive-stops-the-ledger.md)
 - [A thief with a poster's file stopped settlement](settle-thief-fills-the-ledgers-queue.md)
 - [Stages fell back while archives started](settle-unread-figures-count-as-zero.md)
+- [The codec's segment filled the archives for good](store-codecs-segment-fills-the-archives.md)
 - [A killed archive took a minute to die](store-killed-archive-cannot-die.md)
 - [Nothing mended the lists of a retired key](store-loss-of-keys-goes-unnoticed.md)
 - [Long memos took gigabytes of an archive and of the store](store-memos-take-gigabytes-of-an-archive.md)
 - [An older plan marked the current store as left](store-older-plan-shuts-out-the-current-store.md)
 - [A plan from before a recovery could not follow a move of the store](store-plan-from-before-a-recovery-cannot-follow-a-move.md)
+- [Nothing was backed up while all archives refilled](store-refill-is-not-backed-up.md)
 - [A snapshot lacked parts](store-snapshot-is-thinned-out-as-it-is-written.md)
 - [Trading stopped while all archives refilled](store-trading-stops-for-a-refill.md)
 - [`submit --close` failed beside one full archive](submit-close-fails-beside-one-full-archive.md)

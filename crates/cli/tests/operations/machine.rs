@@ -136,8 +136,12 @@ fn three_hosts_trade_through_a_dead_node_a_round_of_restarts_and_a_replaced_host
         let before = nodes_of(&machines[1]);
         hang_up(&machines[1]);
         until("the round is over", || {
-            let nodes = nodes_of(&machines[1]);
-            assert!(nodes.len() + 1 >= before.len(), "two nodes were down at once: {nodes:?}");
+            // A search of all processes can last through several restarts, and miss each of those nodes.
+            let nodes = fs::read_to_string(format!("/proc/{0}/task/{0}/children", machines[1].id())).unwrap();
+            assert!(
+                nodes.split_whitespace().count() + 1 >= before.len(),
+                "two nodes were down at once: {nodes}"
+            );
             !hosts.logged(2, "every node has restarted").is_empty()
         });
         assert!(before.values().all(|&pid| is_gone(pid)) && hosts.logged(2, "has ended").is_empty());

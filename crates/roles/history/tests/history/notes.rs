@@ -136,4 +136,8 @@ fn a_statement_with_long_memos_comes_in_pages_that_add_up() {
     let second = statement(&mut rig, 0, StatementQuery { from: Seq(first.to.0 + 1), ..query }).unwrap();
     assert!(first.has_more && !second.has_more && first.closing == second.opening);
     assert_eq!([first.lines.len() + second.lines.len(), first.notes.len() + second.notes.len()], [5_000; 2]);
+    let newest = statement(&mut rig, 0, StatementQuery { is_from_end: true, ..query }).unwrap();
+    assert!(
+        newest.has_more && newest.closing == second.closing && 2 * newest.lines.len() > first.lines.len()
+    );
 }
