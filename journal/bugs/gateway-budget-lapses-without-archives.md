@@ -30,3 +30,5 @@ Each resolver now [adds those bytes](../../crates/roles/resolver/src/backlog.rs)
 **Cost.** One sum for each entry. Annexes are not counted, nor is what the pending entries still publish. A gateway turns to the resolvers 1.5 s after it last heard an archive. While the backlog is full and no archive is up, a repeat stays in doubt, as it did if the backlog had filled first.
 
 **Tests.** Both that were expected to fail now pass. The first had required the undone fix's halves of the room, and now requires that just as much is taken as with the archives up. `the_backlogs_budget_holds_while_no_archive_is_up_and_the_gateways_restart` has the real resolvers.
+
+**Its own bug.** An independent test, by a model, cut a gateway and one resolver off from the archives. The gateway believed whichever resolver spoke last, and refused payments for 162,000 bytes where there were 12,000. It now takes the least figure of those that it hears (`a_resolver_that_hears_no_archive_does_not_fill…`).

@@ -57,6 +57,8 @@ pub(crate) struct ClusterView {
     limits: Option<Limits>,
     in_store: InStore,
     backlog_bytes: u64,
+    /// What each resolver last took the backlog for, and when.
+    resolvers_backlogs: BTreeMap<NodeId, (u64, Time)>,
     pub backlog_budget_bytes: u64,
     pub is_backlog_full: bool,
 }
@@ -125,10 +127,12 @@ impl ClusterView {
         self.resolver_heard_at = Some(now);
     }
 
-    pub fn on_progress(&mut self, progress: Progress, now: Time) {
+    pub fn on_progress(&mut self, from: NodeId, progress: Progress, now: Time) {
         self.on_resolver(now);
-        if let Some(backlog_bytes) = progress.backlog_bytes
-            && progress.index >= self.progress.index
+        self.resolvers_backlogs.extend(progress.backlog_bytes.map(|bytes| (from, (bytes, now))));
+        // One that hears no archive only adds, so the least figure is the best informed.
+        let fresh = self.resolvers_backlogs.values().filter(|&&(_, at)| now < at + RESOLVER_TIMEOUT);
+        if let Some(backlog_bytes) = fresh.map(|&(bytes, _)| bytes).min()
             && !self.has_archive(now)
         {
             self.set_backlog(backlog_bytes);
@@ -383,6 +387,19 @@ impl ClusterView {
             backlog_budget_bytes: self.backlog_budget_bytes,
         }
     }
+}
+
+#[test]
+fn a_resolver_that_hears_no_archive_does_not_fill_the_backlog_while_another_knows_better() {
+    let settings = Settings { backlog_budget_bytes: 100, ..Settings::default() };
+    let mut view =
+        ClusterView::new(NodeId { role: Role::Gateway, index: 0 }, &Topology::default(), &settings);
+    let mut hear = |index, bytes, seconds| {
+        let progress = Progress { backlog_bytes: Some(bytes), ..Progress::default() };
+        view.on_progress(NodeId { role: Role::Resolver, index }, progress, Time::from_secs(seconds));
+        view.is_backlog_full
+    };
+    assert_eq!([hear(1, 10, 10), hear(0, 500, 10), hear(0, 500, 20)], [false, false, true]);
 }
 
 #[test]

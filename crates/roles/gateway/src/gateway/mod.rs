@@ -317,7 +317,7 @@ impl<Ticket> Node for Gateway<Ticket> {
                     self.cluster.fork_guard.on_end_of_log(progress.executed);
                 }
                 progress.holdups.iter().for_each(|&holdup| self.admission.on_holdup(holdup, now));
-                self.cluster.on_progress(progress, now);
+                self.cluster.on_progress(from, progress, now);
             }
             Message::Results(ResultMessage::QueuedReads(queued)) => {
                 self.requests.on_queued(from, queued, now)
