@@ -131,7 +131,7 @@ impl ClusterView {
         self.on_resolver(now);
         self.resolvers_backlogs.extend(progress.backlog_bytes.map(|bytes| (from, (bytes, now))));
         // One that hears no archive only adds, so the least figure is the best informed.
-        let fresh = self.resolvers_backlogs.values().filter(|&&(_, at)| now < at + RESOLVER_TIMEOUT);
+        let fresh = self.resolvers_backlogs.values().filter(|&&(_, at)| now < at + REPORT_TIMEOUT);
         if let Some(backlog_bytes) = fresh.map(|&(bytes, _)| bytes).min()
             && !self.has_archive(now)
         {
