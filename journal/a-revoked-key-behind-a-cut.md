@@ -11,3 +11,5 @@
 | Let such reads end after a time. | The key reads until then, and brokers lose their balances in just the long outages. |
 
 **The choice** is to keep the promise of reads. Each option trades a broker's sight of its books in a disaster for hiding old data from a key that could already read it. None was built.
+
+**A check of this argument,** by another model, found it sound only for a gateway and a resolver alone. A revocation is in the store before it is confirmed, so a site whose archive still reaches the store could learn of it there, and no promise would give way. In such a cut the key still read 17 s later. That case stays a known issue.

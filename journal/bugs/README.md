@@ -19,6 +19,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [The Rust client reported `unavailable` beside a healthy gateway](clients-rust-refused-beside-a-healthy-gateway.md)
 - [Two unread feeds blocked the Rust client's answers](clients-rust-unread-feeds-block-answers.md)
 - [On a slow line, feeds starved, a statement never came, and a file could not be finished](clients-starve-on-a-slow-line.md)
+- [A repeat needs a majority, and a pipe holds results back](clients-two-small-regressions-of-final-refusals.md)
 - [A lost record of a close stayed lost, and making one could end every archive](closes-a-lost-record-stays-lost.md)
 - [A damaged record of a close passed for none](closes-damage-passes-for-no-record.md)
 - [The venue's fails lacked its own reference](closes-lack-the-venues-own-reference.md)
