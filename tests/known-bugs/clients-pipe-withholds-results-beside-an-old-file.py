@@ -26,7 +26,7 @@ def scenario(venue):
     run.stdin.write(line)
     run.stdin.flush()
     if not within(15, lambda: results.exists() and results.read_text().startswith(f"{seq} ")):
-        return f"after 15 s the file still begins with Monday's {results.read_text()[:8]!r}, and not with transaction {seq}"
+        return f"after 15 s the file still begins with Monday's {results.read_text()[:8]!r}, and not with {seq}"
 
 
 main(scenario)

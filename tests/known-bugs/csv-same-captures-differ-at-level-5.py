@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """At level 5, a file whose `5 EUR` was rewritten as `500 smallest units` "differs from what was applied".
 
-`submit` itself advises that spelling for a later row, and csv.md says that a second run compares transactions, not text.
+`submit` advises that spelling for a later row, and csv.md says that a second run compares transactions, not text.
 `StatedAssets` allows for applied rows that lack an `asset`, but not for those that have one. An older `submit` says the
 same of the unchanged file. With CONTROL=1 the venue stays at level 4.
 """
