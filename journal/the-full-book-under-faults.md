@@ -48,7 +48,8 @@ Each offered 200,000 a second, with 2,000 reads and 100 feeds. Run 2 never began
 | 12 | 130 | as run 6 | 0 | 0 | 46, 239 |
 | 13 | 100 | as run 5 | 77,581 | 0 | 57, 1,769 |
 
-CHECK
+**Nothing acknowledged was lost or answered wrongly, and no node ended by itself.** Serial execution of all 242,699,327 transactions gave the same results and the same root, and matched all 211,376,686 answers.
+That was `bench --check`, changed to read through all six gateways at once, since a page at a time would have taken hours from this store. It took 36 minutes. The reads' answers were not checked. The machines were held for 204 core-hours.
 
 **The four earlier finds did not return.** Slow disks cost nothing that could be seen. The paused resolver woke 11,000,000 behind, said so, and was healthy 40 s later. No resolver took over 13 GiB. A refill of *all* archives was not tried, as one alone took 88 s from this store, and the brake comes after 80.
 Both resolvers split their books by trial hundreds of times, which no run on one machine had made them do.
