@@ -23,14 +23,14 @@ Only the last was built.
 
 Each archive merges its file's choice with a copy on its disk and one in the store, at its start and once in a term. A merge takes the greater of each field, so no order of writes can lose anything for good. It tells the mirrors the result, since under `overflow` they publish too.
 
-An archive takes up a more public choice only once it has read the store and the ledger. In the same write it notes the last certified batch, so no copy has the new choice without that bound. A recovery that gives the ledger up sets the bound itself, if the venue was still private.
+An archive takes up a more public choice only once it has read the store and the ledger, and [the last certificate is final](bugs/recovery-rewrite-after-the-mirrors-go-stops-settlement.md). In the same write it notes the last certified batch, so no copy has the new choice without that bound. A recovery that gives the ledger up sets the bound itself, if the venue was still private.
 Batches that had no certificate yet at the change are published, as before. Otherwise a venue that has dropped its mirrors could never settle them.
 
 A second record has the replaced signing keys and the ledger's name, whose only witnesses had been the ledger and the plan.
 
 ## What it costs
 
-- Each archive lists `plan/` twice in a term, and has two more small files. A venue with the default mode and no rotation stores nothing.
+- Each archive lists `plan/` twice in a term, and has two more small files. A venue with no mirrors and no rotation stores nothing.
 - A restarted archive offers no body until it has read the store, unless it has its own copy and the chain has no certificate. Nothing new is anchored without the store in any case.
 - A new ledger needs mirrors if any batch was private. It certifies all up to the last such batch, also those that were public before.
 - A venue that an earlier release ran has no record, so all that it has certified counts as private.

@@ -21,7 +21,7 @@ pub(crate) enum Restraint {
     /// Only the file's mode counts.
     #[default]
     None,
-    /// It has no body, since the records are yet to be read.
+    /// It has no body, since the records are yet to be read, or to take up this file's choice.
     Unread,
     /// It has no body, and certifies batches up to this one.
     Private(BatchNumber),
@@ -31,6 +31,7 @@ pub(crate) enum Restraint {
 pub struct Recorder {
     /// That of its own file.
     choice: Choice,
+    has_had_mirrors: bool,
     publishing: Keeper<Publishing>,
     ledger: Keeper<LedgerHistory>,
 }
@@ -49,15 +50,16 @@ impl Recorder {
         ledger.learn(LedgerHistory { name, ..LedgerHistory::default() });
         Self {
             choice: Choice { number: choice_number, mode: topology.publish },
+            has_had_mirrors: topology.trusts_certificates(),
             publishing: Keeper::new(store.clone(), disk.share(), topology.slot),
             ledger,
         }
     }
 
-    /// Takes in what the base ledger shows, and says when to be called again.
+    /// Takes in what the base ledger shows, at its last final entry and at its tip, and says when to be called again.
     pub(crate) fn advance(
         &mut self,
-        tip: Option<&Watermarks>,
+        ends: Option<(&Watermarks, &Watermarks)>,
         key: Option<&PublishedKey>,
         now: Time,
     ) -> Time {
@@ -68,13 +70,23 @@ impl Recorder {
         let (known, choice) = (self.publishing.known, self.choice);
         if choice.mode == Publish::Never {
             self.publishing.learn(Publishing { choice, ..known });
-        } else if let Some(tip) = tip.filter(|_| self.publishing.consulted == Consulted::Store)
-            && choice >= known.choice
-        {
-            // An earlier release kept no record, so its certificates may be those of a private venue too.
-            let was_private = known.is_private() || known == Publishing::default();
-            let private_through = if was_private { tip.origin().after.batch } else { known.private_through };
-            self.publishing.learn(Publishing { choice, private_through });
+        }
+        if let Some((finalized, tip)) = ends.filter(|_| self.publishing.consulted == Consulted::Store) {
+            // The record only grows, so it takes no certificate that a rewrite may drop.
+            let private_through = finalized.origin().after.batch;
+            let knows_past = self.has_had_mirrors;
+            if choice.mode == Publish::Never {
+                if !self.publishing.known.is_private() {
+                    // The file is outranked, and still its brokers are told that they trade in private.
+                    self.publishing.learn(Publishing { private_through, ..known });
+                }
+            } else if choice >= known.choice {
+                if !known.is_open_ended(true) {
+                    self.publishing.learn(Publishing { choice, ..known });
+                } else if tip.origin().after.batch == private_through {
+                    self.publishing.learn(Publishing { choice, private_through, knows_past });
+                }
+            }
         }
         self.publishing.advance(now).min(self.ledger.advance(now))
     }
@@ -86,7 +98,9 @@ impl Recorder {
 
     pub(crate) fn restraint(&self, tip: &Watermarks) -> Restraint {
         let Keeper { known, consulted, .. } = &self.publishing;
-        if known.is_private() {
+        // It adds no certificate then, or the last one would never be final.
+        let is_turning_public = *consulted == Consulted::Store && self.choice > known.choice;
+        if known.is_private() && !is_turning_public {
             if known.choice > self.choice && self.choice.mode != Publish::Never {
                 log_limited!(
                     warn,
@@ -98,6 +112,7 @@ impl Recorder {
             Restraint::Private(known.private_through)
         } else {
             match consulted {
+                _ if known.is_private() => Restraint::Unread,
                 Consulted::Store => Restraint::None,
                 // The venue may have turned private while this node was down, but then the ledger would show certificates.
                 Consulted::Disk if tip.certified.is_none() => Restraint::None,
@@ -128,10 +143,22 @@ mod tests {
         disk: &dyn Disk,
         tip: Watermarks,
     ) -> Restraint {
+        start_between(number, publish, memory, disk, (tip, tip))
+    }
+
+    fn start_between(
+        number: u64,
+        publish: Publish,
+        memory: &MemoryStore,
+        disk: &dyn Disk,
+        (finalized, tip): (Watermarks, Watermarks),
+    ) -> Restraint {
         let topology = Topology { publish, ..Topology::default() };
         let mut recorder = Recorder::new(&topology, number, None, &VenueStore::simulated(memory), disk);
         assert_ne!(recorder.restraint(&tip), Restraint::None);
-        (0..200).for_each(|step| _ = recorder.advance(Some(&tip), None, step * Duration::from_millis(20)));
+        (0..200).for_each(|step| {
+            _ = recorder.advance(Some((&finalized, &tip)), None, step * Duration::from_millis(20))
+        });
         recorder.restraint(&tip)
     }
 
@@ -150,6 +177,28 @@ mod tests {
         assert_eq!(start(0, Publish::Always, &empty_store, &SimulatedDisk::new(), tip), Restraint::Unread);
         assert_eq!(start(0, Publish::Always, &empty_store, &empty_disk, tip), ALL);
         assert_eq!(start(0, Publish::Always, &empty_store, &SimulatedDisk::new(), tip), ALL);
+    }
+
+    #[test]
+    fn a_venue_that_turns_public_does_not_need_a_certificate_again_that_a_rewrite_has_dropped() {
+        for last_final in [3, 5] {
+            let (memory, disk) = (MemoryStore::default(), SimulatedDisk::new());
+            start(1, Publish::Never, &memory, &disk, certified_through(3));
+            let pending = (certified_through(3), certified_through(5));
+            assert_eq!(start_between(2, Publish::Always, &memory, &disk, pending), Restraint::Unread);
+            let start = |batch| start(2, Publish::Always, &memory, &disk, certified_through(batch));
+            assert_eq!(start(last_final), Restraint::None);
+            assert_eq!(start(1), Restraint::Private(BatchNumber(last_final)));
+        }
+    }
+
+    #[test]
+    fn what_an_outranked_file_has_certified_in_private_stays_private() {
+        let (memory, disk) = (MemoryStore::default(), SimulatedDisk::new());
+        start(2, Publish::Always, &memory, &disk, Watermarks::default());
+        start(1, Publish::Never, &memory, &disk, certified_through(5));
+        let on_a_new_ledger = start(2, Publish::Always, &memory, &disk, Watermarks::default());
+        assert_eq!(on_a_new_ledger, Restraint::Private(BatchNumber(5)));
     }
 
     #[test]

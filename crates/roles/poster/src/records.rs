@@ -78,6 +78,9 @@ pub struct Publishing {
     pub choice: Choice,
     /// The last batch that stays private whatever is chosen later.
     pub private_through: BatchNumber,
+    /// Whether an archive of a venue with mirrors has set that by the base ledger, if only to zero.
+    #[serde(default)]
+    pub knows_past: bool,
 }
 
 impl Record for Publishing {
@@ -87,6 +90,7 @@ impl Record for Publishing {
     fn merge(&mut self, other: Self) {
         self.choice = self.choice.max(other.choice);
         self.private_through = self.private_through.max(other.private_through);
+        self.knows_past |= other.knows_past;
     }
 
     /// The first such objects held only the mode's name.
@@ -102,6 +106,11 @@ impl Publishing {
     /// Whether the batches that are sealed now are private too.
     pub fn is_private(&self) -> bool {
         self.choice.mode == Publish::Never
+    }
+
+    /// Whether only the base ledger can say how far the venue was private. An earlier release kept no record.
+    pub fn is_open_ended(&self, has_had_mirrors: bool) -> bool {
+        self.is_private() || has_had_mirrors && *self == Self::default()
     }
 }
 

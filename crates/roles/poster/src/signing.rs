@@ -234,9 +234,10 @@ impl<N: Node> Signing<N> {
         }
         let mut recorder_due = Time::MAX;
         if let Some(recorder) = &mut self.recorder {
-            let tip = observer.watcher.view.as_ref().map(|view| &view.standing.tip.watermarks);
-            recorder_due = recorder.advance(tip, observer.watcher.key(), io.now());
-            tip.into_iter().for_each(|tip| composer.restraint = recorder.restraint(tip));
+            let standing = observer.watcher.view.as_ref().map(|view| &view.standing);
+            let ends = standing.map(|it| (&it.finalized.watermarks, &it.tip.watermarks));
+            recorder_due = recorder.advance(ends, observer.watcher.key(), io.now());
+            ends.into_iter().for_each(|(_, tip)| composer.restraint = recorder.restraint(tip));
         }
         let (payload, wake) = composer.advance(observer, io);
         let wake = wake.min(recorder_due);

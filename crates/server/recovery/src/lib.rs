@@ -286,7 +286,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     survey.assurances.ensure_cover(&rebuilt.kept)?;
     predecessor.qualify(&mut rebuilt.kept);
     report.kept = Some(survey.lineage.with_unfinished(&rebuilt.kept));
-    records.pass_on(rebuilt.headers.len(), survey.assurances, &store)?;
+    records.pass_on(rebuilt.headers.len(), &store)?;
     (survey.progress)(Stage::Succeeding);
     if predecessor.is_newest && survey.lineage.generation == rehearsed.generation {
         heirs::begin(&store, rehearsed.generation).context("cannot write to the store")?;

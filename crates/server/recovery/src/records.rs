@@ -13,25 +13,23 @@ pub struct Records {
     pub publishing: Publishing,
     /// Which keys and ledgers have been replaced.
     pub ledger: LedgerHistory,
+    /// Whether all that is kept counts as private, since the ledger that could say how far it was is given up.
+    pub is_all_private: bool,
 }
 
 impl Records {
     /// Merges the copies that are intact.
     pub fn gather(sources: &Sources) -> anyhow::Result<Self> {
-        Ok(Self { publishing: gather(sources)?, ledger: gather(sources)? })
+        let publishing: Publishing = gather(sources)?;
+        let Assurances { has_lost_ledger, accepts_lost_ledger_entries, .. } = sources.assurances;
+        let is_all_private = publishing.is_open_ended(sources.trusts_certificates)
+            && (has_lost_ledger || accepts_lost_ledger_entries);
+        Ok(Self { publishing, ledger: gather(sources)?, is_all_private })
     }
 
     /// Stores them for a generation that keeps so many batches.
-    pub(crate) fn pass_on(
-        mut self,
-        kept: usize,
-        assurances: Assurances,
-        store: &VenueStore,
-    ) -> anyhow::Result<()> {
-        // If the venue turns public, its archives ask the ledger how far it was private, and this one may not know.
-        if self.publishing.is_private()
-            && (assurances.has_lost_ledger || assurances.accepts_lost_ledger_entries)
-        {
+    pub(crate) fn pass_on(mut self, kept: usize, store: &VenueStore) -> anyhow::Result<()> {
+        if self.is_all_private {
             self.publishing
                 .merge(Publishing { private_through: BatchNumber(kept as u64), ..self.publishing });
         }

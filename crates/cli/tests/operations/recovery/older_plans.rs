@@ -121,6 +121,34 @@ fn a_new_ledger_gets_certificates_for_a_private_past_and_bodies_for_what_followe
 }
 
 #[test]
+fn a_new_ledger_gets_no_body_of_a_venue_with_mirrors_unless_a_record_says_that_it_was_public() {
+    for has_record in [true, false] {
+        let venue = Venue::new();
+        trade(&venue, options(2, None));
+        if !has_record {
+            // An earlier release kept none.
+            _ = fs::remove_dir_all(venue.path("store/plan"));
+        }
+        fs::remove_dir_all(venue.path("data")).unwrap();
+        recover(&venue.dir, " --new-ledger --confirm");
+        let cluster = start(&venue.dir, options(2, None));
+        await_settlement(&Connection::new(&cluster.manifest()), 100);
+        assert_eq!(tip(&cluster).cursor.offset > 0, has_record);
+    }
+}
+
+#[test]
+fn an_older_plan_that_makes_the_venue_private_again_is_the_newest_choice() {
+    let venue = Venue::new();
+    let private_plan = trade(&venue, options(2, Some(Publish::Never)));
+    let public_plan = trade(&venue, options(2, Some(Publish::Always)));
+    fs::write(venue.path("plan.json"), private_plan).unwrap();
+    trade(&venue, options(2, None));
+    fs::write(venue.path("plan.json"), public_plan).unwrap();
+    assert!(venue.recovery_fails().contains("was given `--publish never`"));
+}
+
+#[test]
 fn up_gives_a_plan_from_before_a_recovery_the_mode_and_the_store_that_recover_asks_for() {
     let venue = Venue::new();
     let old_plan = trade(&venue, options(2, None));

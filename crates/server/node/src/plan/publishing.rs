@@ -49,9 +49,10 @@ impl Plan {
         self.ensure_is_within(Publishing::read(&store.for_reading(0)).context("cannot read the store")?)
     }
 
-    /// The same for what could be read, unless the operator has just given the mode. That is then the newest choice.
+    /// The same for what could be read, unless the operator has just given the mode. That is then the newest choice,
+    /// and so is a plan's `never`, since its nodes will tell the brokers so.
     pub(super) fn heed_records(&mut self, records: &Records, is_mode_given: bool) -> anyhow::Result<()> {
-        if !is_mode_given {
+        if !is_mode_given && (self.publish != Publish::Never || records.publishing.is_none()) {
             return self.ensure_is_within(records.publishing);
         }
         if records.publishing.is_none_or(|it| it.choice > self.choice()) {

@@ -171,7 +171,7 @@ fn heed_plan(plan: &Plan, has_followed: anyhow::Result<()>, sources: &mut Source
     let is_usable = config.and(has_followed).and_then(|()| {
         let records = Records::gather(sources)?;
         new_ledger::ensure_not_replaced(plan, &records.ledger, sources)?;
-        new_ledger::ensure_can_certify(plan, records.publishing, sources)
+        new_ledger::ensure_can_certify(plan, &records, sources)
     });
     if let Err(error) = is_usable.and_then(|()| plan.ensure_publishes_no_more(&sources.store)) {
         report.kept = None;

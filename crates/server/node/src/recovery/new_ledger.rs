@@ -10,9 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use keelhaul_poster::{LedgerHistory, Publishing};
+use keelhaul_poster::LedgerHistory;
 use keelhaul_protocol::{Role, mirror::signatures_needed, settlement::GenerationName};
-use keelhaul_recovery::{Assurances, Sources};
+use keelhaul_recovery::{Records, Sources};
 
 use super::{folders, living};
 use crate::{
@@ -68,17 +68,18 @@ pub fn ensure_not_replaced(
 }
 
 /// Fails if the ledger lacks private batches, and too few mirrors are left to certify them. Nothing would become final.
-pub fn ensure_can_certify(plan: &Plan, publishing: Publishing, sources: &mut Sources) -> anyhow::Result<()> {
+pub fn ensure_can_certify(plan: &Plan, records: &Records, sources: &mut Sources) -> anyhow::Result<()> {
     let mirrors = plan.nodes(Role::Mirror).count();
-    if mirrors >= signatures_needed(mirrors) || publishing == Publishing::default() {
+    if mirrors >= signatures_needed(mirrors) {
         return Ok(());
     }
-    let Assurances { has_lost_ledger, accepts_lost_ledger_entries, .. } = sources.assurances;
+    let private_through = records.publishing.private_through;
     ensure!(
-        !(publishing.is_private() && (has_lost_ledger || accepts_lost_ledger_entries))
-            && publishing.private_through <= sources.ledger.standing()?.tip.watermarks.published.batch,
-        "the base ledger lacks batches from the time of `--publish never`. They are not published, so mirrors must certify \
-         them again: give `init` or `up` --mirrors 3 first"
+        !records.is_all_private
+            && (private_through.0 == 0
+                || private_through <= sources.ledger.standing()?.tip.watermarks.published.batch),
+        "the base ledger lacks batches that may be from a time of `--publish never`. They are not published, so mirrors must \
+         certify them again: give `init` or `up` --mirrors 3 first"
     );
     Ok(())
 }
