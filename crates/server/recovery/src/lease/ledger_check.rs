@@ -54,6 +54,12 @@ impl LedgerCheck {
         self.client.reconfigure(Role::Ledger, topology);
     }
 
+    /// Whether the chain that ends as in this response is known, and has no successor.
+    pub fn vouches_for(&self, response: &Response) -> bool {
+        let standing = self.tail.standing();
+        standing.is_some_and(|it| it.tip.generation == self.name && it.head.tip() == response.head.tip())
+    }
+
     /// Whether it has been asked for long enough, and has given no word.
     pub fn is_silent(&self) -> bool {
         self.last_turn.is_some_and(|now| now >= self.awaited_since + LEASE_LEDGER_TIMEOUT)
@@ -160,6 +166,18 @@ mod tests {
         };
         let append = Signed::succession(succession, Default::default()).sign(&key, chain.head().tip());
         chain.append(append).unwrap();
+    }
+
+    #[test]
+    fn it_does_not_vouch_for_a_copy_of_the_ledger_that_has_a_successor() {
+        let (mut check, mut line, mut old) = (check(), Line::default(), Chain::default());
+        let mut copy = old.clone();
+        line.next_word(&mut check, &mut old);
+        assert!(check.vouches_for(&copy.serve(Author::Public, Request::Head)));
+        take_over(&mut copy);
+        assert!(!check.vouches_for(&copy.serve(Author::Public, Request::Head)));
+        line.next_word(&mut check, &mut copy);
+        assert!(!check.vouches_for(&copy.serve(Author::Public, Request::Head)));
     }
 
     #[test]

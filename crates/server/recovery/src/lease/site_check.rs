@@ -2,6 +2,7 @@
 //!
 //! Any such site can go on alone, with a base ledger that is made of its one replica. The other replicas are still a majority
 //! of the old one, and know nothing of that. But the site's nodes are stopped first, and so answer the old venue no more.
+//! Only its ledger runs again, so that one's answer counts only if it shows a chain without a successor.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,8 @@ pub struct SiteCheck {
     answered: BTreeMap<Site, Option<Time>>,
     /// The ledgers of those that have no sequencer or archive to ask.
     pub lone_ledgers: Vec<NodeId>,
+    /// Those of the others.
+    pub other_ledgers: Vec<NodeId>,
 }
 
 impl SiteCheck {
@@ -23,7 +26,7 @@ impl SiteCheck {
         self.answered = sites.map(|site| (site, self.answered.get(&site).copied().flatten())).collect();
         let holders = topology.of(Role::Sequencer).chain(topology.of(Role::Archive));
         let is_alone = |&ledger: &NodeId| holders.clone().all(|it| !topology.is_same_site(it, ledger));
-        self.lone_ledgers = ledgers.filter(is_alone).collect();
+        (self.lone_ledgers, self.other_ledgers) = ledgers.partition(is_alone);
     }
 
     pub fn hear(&mut self, site: Site, asked_at: Time) {

@@ -369,6 +369,20 @@ fn near_sites_that_hear_neither_the_far_one_nor_the_store_stop_though_they_have_
 }
 
 #[test]
+fn a_venue_without_its_store_trades_on_while_a_site_has_only_its_ledger_left() {
+    let mut venue = Venue::in_sites(SLOT, |id| match id.role {
+        Role::Sequencer | Role::Archive | Role::Ledger => Site(id.index),
+        _ => Site(id.index % 2),
+    });
+    let is_lost = |id: &NodeId| id.index == 2 && matches!(id.role, Role::Sequencer | Role::Archive);
+    let lost = Vec::from_iter(venue.run.cluster.nodes().into_iter().filter(is_lost));
+    lost.into_iter().for_each(|id| venue.run.cluster.kill(id));
+    venue.run.cluster.pause(3 * SECOND);
+    venue.run.cluster.store.set_condition(Condition::Away);
+    venue.assert_trades_for(3 * lease_term(SLOT));
+}
+
+#[test]
 fn of_two_recoveries_that_go_on_from_one_generation_only_one_finishes() {
     let mut venue = Venue::new(SLOT);
     let (slow_store, quick_store) = (venue.copy_store(), venue.copy_store());
