@@ -1,11 +1,13 @@
 # Readmitting without a quorum
 
+The answer to the second case below [forked the log, and was undone](#undone). Its code, model and tests are in commit `285174ec`.
+
 **Problem.** One dead machine and one routine restart [needed an operator](bugs/log-majority-waits-for-the-third.md), in either order. Call the replicas A, B and C.
 
 1. C falls silent, and B restarts in the 60 s before C is excused. B's disk may be old, so it waits for C.
 2. C is down for over a second, and so excused. B dies, and C returns. To count C again takes a commit, which takes B.
 
-The bar was that one old disk loses no commit, even one that no archive has heard of. So in these checks of [the model](../tests/log-model/src/readmission.rs), the archives hear of no commit at all.
+The bar was that one old disk loses no commit, even one that no archive has heard of. So in these checks of the model, the archives hear of no commit at all.
 
 ## The first case
 
@@ -63,7 +65,7 @@ These have three replicas, and one restart on a true, old or empty disk. All hol
 
 **Not covered.** With two restarts, the search ran for 34 minutes of processor time without a fork, and did not finish. Two processes of the excused replica held in 7.3 million states, before the last two rules were added. Five replicas, and the need for "until it votes for another" in rule 3, rest on argument alone.
 
-[Tests of the real code](../crates/platform/replicated-log/tests/log/readmission.rs) have archives that hear of no commit, with three replicas and five. Their 43 storms of cuts, power cuts and old disks had 63 readmissions, and found none of those three. [The whole venue's simulation](../crates/testing/sim-cluster/src/run/left_out.rs) now leaves a replica out in this way in half of its scenes.
+Tests of the real code have archives that hear of no commit, with three replicas and five. Their 43 storms of cuts, power cuts and old disks had 63 readmissions, and found none of those three. [The whole venue's simulation](../crates/testing/sim-cluster/src/run/left_out.rs) left a replica out in this way in half of its scenes.
 
 ## Cost, and what remains
 
@@ -73,3 +75,12 @@ These have three replicas, and one restart on a true, old or empty disk. All hol
 - If archives forget the era before the store has it, only their floor protects the log, as after `resume`.
 - There is no readmission if A restarted after B was lost, if C is on an empty disk or holds more of B's last entries than A, or if C was only suspended.
 - A replica that *crashes* before a silent peer is excused still waits for it.
+
+## Undone
+
+An independent test on real processes, by a model, [forked a log of five](../experiments/readmission/README.md) in three runs of three. It took only partitions and one second process of an excused replica. Two leaders committed in one epoch, 25 numbers were acknowledged twice, and one account paid 600 twice out of 1,000.
+
+Rule 1 lets a life join once a single counted replica has saved its name, as that one is in every quorum. A readmission then makes quorums without it, so two lives of one name each complete a majority. The excuse claims no epoch, so the archives never hear of that life.
+The fork lay in just the two corners that the checks above left out: five replicas, and two processes of the excused one. A mend might have most archives save such a life's name first. That is another new proof, and was not tried.
+
+The excuse on SIGTERM stays, as it needs no proof. Its cost is that the second case is likelier: if B is stopped for good while C is silent for over a second, C's return no longer ends the wait, and `resume` must.

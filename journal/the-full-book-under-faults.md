@@ -74,3 +74,14 @@ Each returning gateway also refused calls for 20 s, as its port was full of conn
 - Some feeds were 17 to 42 s late after a gateway was lost or cut off, in runs 5, 6, 10, 12 and 13. Without that, their p99 was half a second.
 - For 15 s after a resolver's power cut, gateways turned its new process away as a second one of its name. It was loading anyway.
 - Without any fault, the ledgers' lead went to the other site and back about once a minute. [That is fixed](bugs/log-lead-goes-back-and-forth-between-sites.md).
+
+## What the fixes since then cost
+
+`benchmarks/targets.py national --seconds 30`, at 300,000 a second on 30,000,000 accounts, ran `ae0fb7ef` and `2c55cfd4` in turn on a machine of 32 cores that ran nothing else. The later one has the checked amounts, the Rust client's new queue and the index's new layout. No run refused anything.
+
+| | µs of the nodes for each transaction | p99, ms | seconds stolen |
+|---|---|---|---|
+| before | 58.4, 59.7, 59.4 | 44, 46, 45 | 1.5, 14, 2.2 |
+| after | 58.3, 58.2, 58.9 | 58, 46, 35 | 39, 3.4, 1.4 |
+
+Only the referee's share rose in every run, from 1.7 to 1.9 µs to 2.3 to 2.6. We did not look for why.

@@ -50,7 +50,7 @@ Nothing then asks for a commit index, and adding and removing voters turned out 
 
 The Raft library knows only voters that count. So a voter that does not is a learner there, and a placeholder that never answers keeps its seat.
 
-**When to excuse.** It costs a spare: if C is cut off and excused, and B then dies, A and C cannot go on, because B and an old disk of A's might. (They now can, by [a readmission](readmitting-without-a-quorum.md).) A replica whose process has ended could not have rejoined without B anyway.
+**When to excuse.** It costs a spare: if C is cut off and excused, and B then dies, A and C cannot go on, because B and an old disk of A's might. A replica whose process has ended could not have rejoined without B anyway.
 So a refused port is enough after 1 s, and silence only after 60 s. Followers tell the leader whom they hear. Without that, one broken link and one death would have needed an operator, where 0.4 needed none.
 
 `resume` can overrule an excuse in that case. The absent replica's disk then still says that C need not be asked, so it counts as old. The model forks if another disk forgets before that one has caught up.

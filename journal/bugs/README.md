@@ -96,10 +96,12 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A paid reference was called unused after a recovery that "loses nothing"](recovery-denies-a-lost-reference.md)
 - [A halted venue that had lost its ledger had no way back](recovery-halted-venue-without-its-ledger.md)
 - [An interrupted recovery voided every key](recovery-interrupted-voids-the-keys.md)
+- [The lease lapsed though every site had its ledger](recovery-lease-lapses-though-every-site-has-its-ledger.md)
 - [Two venues acknowledged at once after a take-over from the far site](recovery-near-sites-acknowledge-after-a-far-take-over.md)
 - [`recover --new-ledger` did not ask the mirrors](recovery-new-ledger-ignores-the-mirrors.md)
 - [One lost old file left no way onto a new ledger](recovery-new-ledger-needs-every-file.md)
 - [A new ledger got the bodies of a private past](recovery-new-ledger-publishes-a-private-past.md)
+- [A new ledger got the private past of an earlier release's venue](recovery-new-ledger-publishes-an-earlier-releases-private-past.md)
 - [`recover --new-ledger` brought replaced secrets back](recovery-new-ledger-revives-replaced-secrets.md)
 - [A new ledger was made from an old store, though the mirrors knew better](recovery-new-ledger-takes-an-old-store-beside-mirrors.md)
 - [`recover --new-ledger` refused for ever once a founding ledger had been removed](recovery-new-ledger-waits-for-founders.md)
@@ -107,6 +109,8 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An older plan passed for the newest, where only the ledger knew better](recovery-older-plan-passes-without-the-ledger.md)
 - [A recovery from an older plan published a private venue's trades](recovery-older-plan-publishes-private-trades.md)
 - [An older plan still published private trades](recovery-older-plan-still-publishes-private-trades.md)
+- [Trades made under an older plan's `never` were published on a new ledger](recovery-older-private-plan-is-not-recorded.md)
+- [A rewrite stopped settlement just after a private venue had dropped its mirrors](recovery-rewrite-after-the-mirrors-go-stops-settlement.md)
 - [A second new ledger passed for the first](recovery-second-new-ledger-passes-for-the-first.md)
 - [A recovery from `plan.json` alone wrote no files for the hosts](recovery-writes-no-host-files.md)
 - [A past day's report changed when an asset got its decimals](report-changes-with-decimals.md)

@@ -44,11 +44,6 @@ impl Roster {
         2 * (set & self.voters).count_ones() > self.voters.count_ones()
     }
 
-    /// Whether a set has a member in every quorum of this roster, and of any next to it.
-    pub fn is_covered_by(self, set: Set) -> bool {
-        2 * (self.awaited & !set).count_ones() < self.voters.count_ones()
-    }
-
     pub fn with(self, peer: usize, standing: Standing) -> Self {
         use Standing::*;
         let put = |set: Set, is_in: bool| set & !(1 << peer) | Set::from(is_in) << peer;
@@ -92,8 +87,6 @@ pub fn act(state: &mut State, Change { leader, peer, to }: Change, check: &Check
         None => check.has(Flaw::ChangesBeforeCommitting) && state.committed.starts_with(&own.log),
     };
     let roster = roster.with(peer, to);
-    // An only voter's old disk is no minority.
-    (roster.voters.count_ones() > 1 || !check.readmits).then_some(())?;
     let has_room = own.log.len() < check.entries();
     (is_step && is_settled && has_room && roster.has_majority(roster.counted)).then_some(())?;
     own.log.push(Entry { term: own.term, election: leadership.election, roster });

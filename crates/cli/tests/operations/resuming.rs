@@ -92,10 +92,10 @@ impl Venue {
         thread::sleep(Duration::from_millis(500));
     }
 
-    /// C, which is excused, takes the place of B, which hangs. A restarts, or it would need no `resume` for that.
+    /// C, which is excused, takes the place of B, which hangs.
     fn leave_out_b(&mut self) {
         self.hang(B);
-        [A, C].into_iter().for_each(|id| self.cluster.restart(id).unwrap());
+        self.cluster.restart(C).unwrap();
         until("`resume` goes on without it", || self.resume("--confirm").contains("They have resumed"));
     }
 

@@ -98,30 +98,6 @@ fn beside_a_silent_sequencer_and_ledger_the_others_restart_on_sigterm_with_no_op
     });
 }
 
-#[test]
-fn an_excused_sequencer_and_ledger_return_after_others_are_lost_and_need_no_operator() {
-    let dir = TempDir::new().unwrap();
-    let mut cluster = start(&dir, Options::default());
-    Broker::new(&cluster.manifest()).trade_during(|traffic| {
-        replicas(2).into_iter().for_each(|id| cluster.kill(id).unwrap());
-        let has_excused = |cluster: &LocalCluster, index| {
-            replicas(index).into_iter().all(|id| cluster.metric(id, "log_excused_voters") == Some(1.0))
-        };
-        until("both are excused", || has_excused(&cluster, 0));
-        replicas(1).into_iter().for_each(|id| cluster.kill(id).unwrap());
-        until("the logs have stopped", || replicas(0).into_iter().all(|id| !cluster.is_ready(id)));
-        replicas(2).into_iter().for_each(|id| cluster.restart(id).unwrap());
-        cluster.wait_until_ready(&replicas(2)).unwrap();
-        traffic.flows();
-        until("the lost are excused in their turn", || has_excused(&cluster, 2));
-        replicas(0).into_iter().for_each(|id| cluster.restart(id).unwrap());
-        cluster.wait_until_ready(&replicas(0)).unwrap();
-        traffic.flows();
-        replicas(1).into_iter().for_each(|id| cluster.restart(id).unwrap());
-        cluster.wait_until_ready(&replicas(1)).unwrap();
-    });
-}
-
 fn start_with(dir: &TempDir, count: u16) -> LocalCluster {
     let counts = [(Role::Sequencer, count), (Role::Ledger, count)].into();
     let cluster = start(dir, Options { counts, ..Options::default() });

@@ -125,10 +125,6 @@ impl Attendance {
             }
             return;
         }
-        // A step that cannot be committed would only stand in the way of a readmission.
-        if member.is_unheard() {
-            return;
-        }
         let is_settled = member.roster.since <= member.committed() && !proposals.has_queued_roster();
         if is_settled
             && member.raft.commit_to_current_term()
@@ -144,7 +140,7 @@ impl Attendance {
         }
     }
 
-    fn own_sightings(&mut self, member: &Member, io: &dyn Io) -> Sightings {
+    fn own_sightings(&self, member: &Member, io: &dyn Io) -> Sightings {
         let present = those(&self.present_at, |at| member.timers.is_recent(at)) | Peers::only(member.raft.id);
         // One that has already ended is no longer present, and is no reason for haste.
         let stopping = self.stopping(member) & present;
@@ -156,12 +152,10 @@ impl Attendance {
                 || silence >= self.silence_max / STOPPED_HASTE && io.has_stopped(member.node_of(*peer))
         };
         let gone = self.given_up | member.peers().iter().filter(is_gone).collect();
-        // Otherwise it would seem to be back as soon as its port is open again.
-        self.present_at.retain(|&peer, _| !gone.contains(peer));
         Sightings { present: present - gone, gone }
     }
 
-    fn next_roster(&mut self, member: &Member, io: &dyn Io) -> Option<Roster> {
+    fn next_roster(&self, member: &Member, io: &dyn Io) -> Option<Roster> {
         let roster = member.roster;
         if !member.vouched().is_empty() {
             return Some(member.vouched().iter().fold(roster, |it, peer| it.with(peer, Standing::Counted)));

@@ -185,7 +185,6 @@ impl Election {
                     (answer.log_term, answer.index) = (last.term, last.index);
                 }
                 if is_granted {
-                    member.readmit(Peers::NONE);
                     self.voting_until = member.now() + member.timers.voting_time();
                     self.campaign_after(member, member.timers.timeout());
                 } else if term == member.raft.term
@@ -421,7 +420,6 @@ impl Election {
     fn on_state_change(&mut self, member: &mut Member, before: StateRole) {
         if member.is_leader() {
             tracing::info!(term = member.raft.term, "elected leader");
-            member.record_readmission();
             // Every follower gets a full timeout in which to answer, after the trip there and back.
             let fresh = Follower {
                 heard_at: member.now() + member.timers.longest_round_trip,

@@ -1,7 +1,6 @@
 //! A replica's side of [epochs and floors](keelhaul_protocol::epochs): what the archives have said, and what it claims of them.
 //!
 //! As with the sequencers' other witnesses, half of the archives are enough, since a venue may have two and lose one.
-//! An era takes more than half, so that any such half has heard of it, and only one replica begins it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,16 +21,6 @@ const ASK_PERIOD: Duration = Duration::from_millis(50);
 const ARCHIVES_TIMEOUT: Duration = Duration::from_secs(2);
 /// A leader that the archives oppose has most likely been deposed. By this time it would have heard so.
 const OPPOSITION_TIMEOUT: Duration = Duration::from_millis(500);
-/// An era is this many epochs. Only a readmission claims the first of one.
-const ERA_EPOCHS: u32 = 1 << 16;
-
-fn era(epoch: Epoch) -> u32 {
-    epoch.0 / ERA_EPOCHS
-}
-
-fn era_of_log(member: &Member) -> u32 {
-    era(Epoch::of(member.log().last().term))
-}
 
 /// A claim, and the archives that have promised it.
 struct Bid {
@@ -39,7 +28,6 @@ struct Bid {
     promised: BTreeSet<NodeId>,
     began_at: Duration,
     is_refused: bool,
-    begins_an_era: bool,
 }
 
 pub struct Epochs {
@@ -127,7 +115,10 @@ impl Epochs {
 
     /// What speaks against going on from this log. Unless it `has_heard_all` its peers, it waits for the archives without end.
     pub fn objection(&self, member: &Member, has_heard_all: bool) -> Option<Outage> {
-        let waiting_for = Vec::from_iter(self.unheard(member));
+        let is_heard = |archive: &&NodeId| {
+            self.heard_at.get(archive).is_some_and(|&at| member.now() < at + FAILOVER_MAX)
+        };
+        let waiting_for = Vec::from_iter(self.archives.iter().filter(|it| !is_heard(it)).copied());
         let has_waited = self.asking_since.is_some_and(|since| member.now() >= since + ARCHIVES_TIMEOUT);
         let is_unheard = !self.are_half(self.archives.len() - waiting_for.len())
             && !(has_waited && (has_heard_all || self.accepts_loss));
@@ -138,28 +129,6 @@ impl Epochs {
     /// Whether the archives have promised a later epoch than this replica's.
     pub fn is_fenced(&self, member: &Member) -> bool {
         Epoch::of(member.raft.term) < self.known.epoch
-    }
-
-    /// The latest epoch, if half of the archives have answered lately.
-    pub fn latest(&self, member: &Member) -> Option<Epoch> {
-        self.are_half(self.archives.len() - self.unheard(member).count()).then_some(self.known.epoch)
-    }
-
-    pub fn is_in_a_later_era_than(&self, epoch: Epoch) -> bool {
-        era(self.known.epoch) > era(epoch)
-    }
-
-    pub fn is_beginning_an_era(&self) -> bool {
-        self.bid.as_ref().is_some_and(|bid| bid.begins_an_era)
-    }
-
-    /// A log of an earlier epoch may have been left out. And a claim that too few could promise would only hold up the next
-    /// cold start.
-    pub fn may_begin_an_era(&self, member: &Member) -> bool {
-        self.is_beginning_an_era()
-            || Epoch::of(member.log().last().term) >= self.known.epoch
-                && era_of_log(member) < era(Epoch(u32::MAX))
-                && !self.are_half(self.unheard(member).count())
     }
 
     /// Whether it leads, and the archives do not believe it.
@@ -185,31 +154,20 @@ impl Epochs {
 
     /// Claims a new epoch while it `needs` one. A claim that is out is seen through even if the need has passed, since it
     /// fences the present leader all the same. But it ends with the life that it names.
-    pub fn claim(&mut self, needs: bool, begins_an_era: bool, member: &Member) {
+    pub fn claim(&mut self, needs: bool, member: &Member) {
         let is_promised = self.promised(member).is_some();
         self.bid.take_if(|bid| {
             let is_moot =
                 Epoch::of(member.raft.term) >= bid.claim.epoch || member.now() >= bid.began_at + FAILOVER_MAX;
-            // There is no other epoch to try for an era, and one refusal may be outvoted.
-            let is_lost = bid.is_refused && !bid.begins_an_era || needs && bid.begins_an_era != begins_an_era;
-            is_lost && !is_promised || is_moot && !needs || bid.claim.life != member.lives.own.into()
+            bid.is_refused && !is_promised || is_moot && !needs || bid.claim.life != member.lives.own.into()
         });
         if needs && self.bid.is_none() {
             // Replicas that claim at once ask for different epochs, or each might be refused for ever.
             let latest = self.known.epoch.max(Epoch::of(member.raft.term));
-            let epoch = if begins_an_era {
-                Epoch((era_of_log(member) + 1) * ERA_EPOCHS)
-            } else {
-                Epoch(latest.0.saturating_add(member.raft.id as u32))
-            };
+            let epoch = Epoch(latest.0.saturating_add(member.raft.id as u32));
             let claim = Claim { epoch, life: member.lives.own.into() };
-            self.bid = Some(Bid {
-                claim,
-                promised: BTreeSet::new(),
-                began_at: member.now(),
-                is_refused: false,
-                begins_an_era,
-            });
+            self.bid =
+                Some(Bid { claim, promised: BTreeSet::new(), began_at: member.now(), is_refused: false });
             self.timer = Periodic::new(ASK_PERIOD);
             if self.accepts_loss {
                 self.known.void_below = claim.epoch;
@@ -250,17 +208,8 @@ impl Epochs {
 
     fn promised(&self, member: &Member) -> Option<Epoch> {
         let bid = self.bid.as_ref()?;
-        if bid.begins_an_era {
-            return (2 * bid.promised.len() > self.archives.len()).then_some(bid.claim.epoch);
-        }
         let is_waived = self.accepts_loss && member.now() >= bid.began_at + ARCHIVES_TIMEOUT;
         (self.are_half(bid.promised.len()) || is_waived).then_some(bid.claim.epoch)
-    }
-
-    fn unheard(&self, member: &Member) -> impl Iterator<Item = NodeId> {
-        let now = member.now();
-        let is_unheard = move |id: &NodeId| self.heard_at.get(id).is_none_or(|&at| now >= at + FAILOVER_MAX);
-        self.archives.iter().copied().filter(is_unheard)
     }
 
     fn are_half(&self, count: usize) -> bool {

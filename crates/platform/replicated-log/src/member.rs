@@ -17,7 +17,7 @@ use crate::{
     lives::Lives,
     log::{Entry, Log, Position},
     raft_storage::RaftStorage,
-    roster::{Peers, Roster, Standing},
+    roster::{Peers, Roster},
     settings::Settings,
     stopped::FIRST_TERM,
     timers::Timers,
@@ -50,8 +50,6 @@ pub struct Member {
     pub compared_from: Option<u64>,
     /// The voters that it counts on an operator's word, until the roster changes.
     vouched: Peers,
-    /// The excused that it counts in its own elections, until it has won one or voted for another.
-    readmitted: Peers,
     /// Since when it has led without hearing a quorum.
     pub unheard_since: Option<Duration>,
     pub lives: Lives,
@@ -104,7 +102,6 @@ impl Member {
             witnessed: u64::MAX,
             compared_from: None,
             vouched: Peers::NONE,
-            readmitted: Peers::NONE,
             unheard_since: None,
             lives,
             raft: Raft::new(&config, storage, &no_logger).map_err(Fatal::other)?,
@@ -132,7 +129,6 @@ impl Member {
         });
         let roster = roster.unwrap_or(self.founders);
         if std::mem::replace(&mut self.roster, roster) != roster {
-            self.readmitted = Peers::NONE;
             self.vouch_for(Peers::NONE);
         }
     }
@@ -166,25 +162,6 @@ impl Member {
         self.configure_raft();
     }
 
-    pub fn readmit(&mut self, excused: Peers) {
-        if std::mem::replace(&mut self.readmitted, excused) != excused {
-            self.configure_raft();
-        }
-    }
-
-    /// Has the entry with which the library has just begun this leader's term count the readmitted. No copy of it has left yet.
-    pub fn record_readmission(&mut self) {
-        if self.readmitted.is_empty() {
-            return;
-        }
-        let position = Position { term: self.raft.term, index: self.raft.raft_log.last_index() };
-        let roster = self.readmitted.iter().fold(self.roster, |it, peer| it.with(peer, Standing::Counted));
-        let roster = Some(Roster { since: position.index, ..roster });
-        self.raft.raft_log.append(&[Entry { position, payload: Bytes::new(), roster }.into()]);
-        self.raft.msgs.retain(|message| message.msg_type != MessageType::MsgAppend);
-        self.follow_roster();
-    }
-
     /// The library takes one change at a time, and counts nothing until it has them all.
     fn configure_raft(&mut self) {
         let counted = self.counted();
@@ -216,7 +193,7 @@ impl Member {
 
     /// Those whose votes and acknowledgements count.
     pub fn counted(&self) -> Peers {
-        self.roster.counted | self.vouched | self.readmitted
+        self.roster.counted | self.vouched
     }
 
     pub fn is_quorum(&self, peers: Peers) -> bool {

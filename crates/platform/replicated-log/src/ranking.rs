@@ -86,8 +86,7 @@ impl Ranking {
     /// Answers this turn's pings, and sends its own if they are due. Returns when the next are due.
     pub fn advance(&mut self, _: &Durable, member: &mut Member, io: &mut dyn Io) -> Duration {
         for (peer, sent) in self.unanswered.drain(..) {
-            let (sync_time, last) = (member.timers.slower_sync_time(), member.log().last());
-            member.send(peer, &PeerMessage::Pong { sent, sync_time, last }, io);
+            member.send(peer, &PeerMessage::Pong { sent, sync_time: member.timers.slower_sync_time() }, io);
         }
         let now = member.now();
         let due = self.ping_at.unwrap_or(now);

@@ -50,8 +50,6 @@ pub enum PeerMessage {
         sent: Time,
         /// What the slower of the sender's last two writes took. It says nothing during the next.
         sync_time: Time,
-        /// Where its log ends. It votes for nobody whose log ends sooner.
-        last: Position,
     },
     /// From a replica that is recovering: what is the state of your log?
     RecoveryRequest(RecoveryRequest),

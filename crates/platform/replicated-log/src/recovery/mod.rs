@@ -15,7 +15,7 @@ mod target;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_protocol::{Fatal, Io, epochs::Epoch};
+use keelhaul_protocol::{Fatal, Io};
 
 pub use self::fingerprint::Fingerprint;
 use self::{outvoted::Outvoted, pace::Pace, target::Target};
@@ -55,8 +55,8 @@ pub struct Recovery {
 
 impl Recovery {
     /// Draws its conclusions from this turn's answers.
-    pub fn review(&mut self, _: &Durable, member: &Member, epoch: Option<Epoch>) {
-        self.target.review(member, epoch);
+    pub fn review(&mut self, _: &Durable, member: &Member) {
+        self.target.review(member);
     }
 
     /// The roster of the best log that it has heard of lately.
@@ -83,11 +83,6 @@ impl Recovery {
     /// Whether a cold start would be without some replica.
     pub fn is_partial(&self) -> bool {
         self.target.is_partial
-    }
-
-    /// The epoch of the best log in the census for that start.
-    pub fn census_epoch(&self) -> Epoch {
-        self.target.epoch
     }
 
     /// Whether its disk began empty, and has now copied all from replicas that have run on and cover every quorum.

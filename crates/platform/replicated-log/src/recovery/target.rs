@@ -1,16 +1,13 @@
 //! What a replica must hold before it may take part again.
 //!
 //! After a start, a replica may have forgotten entries that it acknowledged and votes that it gave. It asks
-//! its peers for the state of their logs, round after round, until one of three proofs gives it a *target*:
+//! its peers for the state of their logs, round after round, until one of two proofs gives it a *target*:
 //!
 //! - **A marker.** The leader made an entry after this incarnation began, and a majority committed it without
 //!   us. All that we acknowledged is before it, and no candidate that we voted for can win any more.
 //! - **A census.** Every peer that the best log's roster awaits has answered in this round. A new round begins whenever an
 //!   incarnation is first heard, so all of them ran at one instant before any answered. Unless a majority of the disks has
 //!   gone back in time, the best of their logs holds every committed entry, and the highest of their terms covers every vote.
-//! - **An excuse.** Peers that have run on are in every quorum, and their best log has excused this replica. Nothing that it has
-//!   forgotten can count until one of those has heard from this incarnation. The log must be of the archives' latest epoch, or those
-//!   peers may have been left out. An empty disk does not go by this.
 //!
 //! A census that finds no majority at work is a *cold start*. An empty disk is no witness to one: it takes a majority of
 //! whole disks, this replica's among them, or else a replica of every quorum that has run on. And since the disks may
@@ -19,12 +16,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_protocol::{epochs::Epoch, timing::FAILOVER_MAX};
-
 use crate::{
     log::Position,
     member::Member,
-    roster::{Peers, Roster, Standing},
+    roster::{Peers, Roster},
     wire::{Incarnation, LogState, Peer, Stage},
 };
 
@@ -36,8 +31,6 @@ pub struct Target {
     incarnations: BTreeMap<Peer, Incarnation>,
     /// When all that are awaited had first answered.
     had_enough_at: Option<Duration>,
-    /// When they first showed its excuse.
-    found_excuse_at: Option<Duration>,
     /// That of the best log among the answers.
     pub roster: Option<Roster>,
     /// The nearest marker, and the nearest end of the best log in a census that found a majority at work.
@@ -49,8 +42,6 @@ pub struct Target {
     pub is_covered: bool,
     /// Whether it did without a replica, so that a cold start takes a new epoch.
     pub is_partial: bool,
-    /// The epoch in which its best log ended. What is copied afterwards may be of a roster that it did not go by.
-    pub epoch: Epoch,
     /// Whether it found enough disks for an end that is in doubt to count as a torn write. All that are awaited are enough even
     /// if they are in doubt too, or one power cut could stop the log for good.
     pub settles_doubt: bool,
@@ -80,8 +71,8 @@ impl Target {
         self.warm().or(self.cold)
     }
 
-    /// Takes a census, if the answers make one. `epoch` is the archives' latest, once half of them have answered.
-    pub fn review(&mut self, member: &Member, epoch: Option<Epoch>) {
+    /// Takes a census, if the answers make one.
+    pub fn review(&mut self, member: &Member) {
         self.answers
             .retain(|&peer, &mut (_, at)| !member.absent.contains(peer) && member.timers.is_recent(at));
         let states = self.answers.iter().map(|(&peer, (state, _))| (peer, state));
@@ -93,17 +84,6 @@ impl Target {
             |least| states.clone().filter(|(_, it)| it.stage >= least).map(|(peer, _)| peer).collect();
         let [answered, whole, joined]: [Peers; 3] = [Stage::Empty, Stage::Whole, Stage::Joined].map(at_least);
         let own = Peers::only(member.raft.id);
-        let best = best.map(|state| state.last).unwrap_or_default();
-        let best_epoch = Epoch::of(best.max(member.log().last()).term);
-        let is_excused = roster.standing(member.raft.id) == Standing::Excused && roster.is_covered_by(joined);
-        // The other proofs come first, as they tell more peers of this life.
-        if is_excused
-            && member.log().is_whole()
-            && epoch.is_some_and(|epoch| best_epoch >= epoch)
-            && member.now() >= *self.found_excuse_at.get_or_insert(member.now()) + FAILOVER_MAX
-        {
-            self.census = nearer(self.census, Some(best));
-        }
         let accounted = answered | own | member.absent;
         // An old disk may be from a time when there were far fewer replicas. But no roster has changed without a quorum.
         let is_roster_current = roster.is_covered_by(joined) || accounted.are_most_of(member.listed);
@@ -116,6 +96,7 @@ impl Target {
         {
             return;
         }
+        let best = best.map(|state| state.last).unwrap_or_default();
         // The best log may have ended in uncommitted entries, and those may since have been lost with its disk.
         self.census.take_if(|earlier| *earlier > best);
         if joined.are_most_of(roster.voters) && member.absent.is_empty() {
@@ -125,12 +106,7 @@ impl Target {
         self.settles_doubt = self.is_covered
             || whole.are_most_of(roster.voters)
             || (roster.awaited - (whole | own)).is_empty();
-        // A removal that is not committed may have lost to a readmission, if the roster before it had no spare.
-        let may_be_readmitted =
-            roster.since > member.committed().max(1) && roster.counted.len() == roster.quorum();
-        let others = if may_be_readmitted { member.peers() } else { Peers::NONE };
-        self.is_partial = !((roster.voters | roster.awaited | others) - answered - own).is_empty();
-        self.epoch = best_epoch;
+        self.is_partial = !((roster.voters | roster.awaited) - answered - own).is_empty();
         self.cold = (self.is_covered || (whole | own).are_most_of(roster.voters)).then_some(best);
     }
 }

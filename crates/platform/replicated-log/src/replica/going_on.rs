@@ -1,8 +1,7 @@
 //! When a replica may go on: what its owner and the archives have against its log, and when it needs a new epoch.
 //!
 //! It needs one whenever a replica that it has not heard may hold more than it does, or may still commit: for a cold start
-//! without some voter, to count an excused one on an operator's word or by `readmission`, and as a leader whose epoch the
-//! archives have ended.
+//! without some voter, to count an excused one on an operator's word, and as a leader whose epoch the archives have ended.
 
 use keelhaul_protocol::{
     Fatal, Io, NodeId,
@@ -104,15 +103,13 @@ impl Replica {
         if self.leader().is_some() && self.outage().is_none() {
             (self.is_ordered_on, self.epochs.accepts_loss) = (false, false);
         }
-        let starts_cold = self.recovery.as_ref().is_some_and(|recovery| recovery.may_start_cold(member))
-            && !self.may_lack_a_readmission();
-        let readmits = self.should_readmit();
+        let starts_cold = self.recovery.as_ref().is_some_and(|recovery| recovery.may_start_cold(member));
         let overrules =
             self.is_ordered_on && (self.epochs.accepts_loss || !self.attendance.stand_ins(member).is_empty());
         let is_opposed = self.epochs.is_long_opposed(member);
         let needs_epoch = match &self.recovery {
             Some(recovery) => starts_cold && (recovery.is_partial() || self.epochs.accepts_loss),
-            None => overrules || is_opposed || readmits,
+            None => overrules || is_opposed,
         };
         if !(starts_cold || needs_epoch || self.epochs.is_claiming()) {
             return Ok(false);
@@ -124,24 +121,13 @@ impl Replica {
             return Ok(true);
         }
         // A claim fences whoever leads, so none is begun for a log that could not use it.
-        self.epochs.claim(
-            needs_epoch && (objection.is_none() || self.epochs.is_claiming()),
-            readmits,
-            member,
-        );
+        self.epochs.claim(needs_epoch && (objection.is_none() || self.epochs.is_claiming()), member);
         if objection.is_some() || self.recovery.is_some() && !starts_cold {
             return Ok(false);
         }
-        let begins_an_era = self.epochs.is_beginning_an_era();
         let epoch = self.epochs.take_promised(member);
         if epoch.is_none() && (needs_epoch || !starts_cold) {
             return Ok(false);
-        }
-        // If it has voted in that era already, another may have made an entry there.
-        if begins_an_era && epoch.is_some_and(|epoch| self.term() < epoch.first_term()) {
-            let excused = self.readmissible();
-            tracing::warn!(replicas = ?self.member.nodes_of(excused), "readmitting the excused, as there is no quorum without them");
-            self.member.readmit(excused);
         }
         epoch.into_iter().for_each(|epoch| self.enter(epoch));
         if starts_cold {

@@ -92,7 +92,7 @@ impl Cluster {
     }
 
     pub fn listed(&self) -> std::ops::Range<usize> {
-        0..self.topology.of(Role::Sequencer).count()
+        0..self.topology.nodes.len()
     }
 
     pub fn all(&self) -> std::ops::Range<usize> {

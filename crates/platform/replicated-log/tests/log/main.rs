@@ -1,6 +1,5 @@
 //! The replicated log under faults, on a simulated network, clock and disks.
 
-mod archive;
 mod bad_sectors;
 mod batches;
 mod cluster;
@@ -12,7 +11,6 @@ mod host;
 mod lost_ends;
 mod older_release;
 mod operator;
-mod readmission;
 mod restarts;
 mod returns;
 mod roster_storms;

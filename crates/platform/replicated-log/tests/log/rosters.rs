@@ -146,12 +146,21 @@ fn assert_the_majority_commits(cluster: &mut Cluster) {
 
 #[test]
 #[should_panic(expected = "the majority waits for the third")]
-fn known_issue_a_follower_crashes_beside_its_leader_before_the_third_is_excused() {
+fn a_follower_restarts_beside_its_leader_before_the_third_is_excused() {
     let mut cluster = Cluster::with_roster(3, 0, EXCUSE_MS);
     let [_, restarted, silent] = cluster.ranks();
     cluster.isolate(&[silent]);
     cluster.load_for(500);
     cluster.start(restarted);
+    assert_the_majority_commits(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the majority waits for the third")]
+fn an_excused_replica_returns_to_its_leader_after_the_third_is_lost() {
+    let (mut cluster, [_, lost, excused]) = Cluster::after_a_loss(0);
+    cluster.world.kill(node(lost));
+    cluster.start(excused);
     assert_the_majority_commits(&mut cluster);
 }
 

@@ -30,7 +30,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    pub fn assert_commits(&mut self) {
+    fn assert_commits(&mut self) {
         self.load_for(2_000);
         let before = self.committed();
         self.load_for(100);

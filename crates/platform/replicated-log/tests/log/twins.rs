@@ -3,20 +3,56 @@
 use std::time::Duration;
 
 use keelhaul_disk::{Disk, SimulatedDisk};
-use keelhaul_protocol::epochs::Epoch;
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    epochs::{Answer, Claim, Epoch, EpochMessage},
+};
 use keelhaul_replicated_log::operator;
 use keelhaul_sim_world::{NetworkConditions, twin_of};
 use rand::Rng;
 
 use crate::{
-    archive::archive,
     cluster::{Cluster, node},
     host::Host,
 };
 
+const ARCHIVE: NodeId = NodeId { role: Role::Archive, index: 0 };
+
+/// An archive that promises epochs, and has yet to hear of any commit.
+#[derive(Default)]
+struct LaggingArchive {
+    answer: Answer,
+    promised: Vec<Claim>,
+}
+
+impl Node for LaggingArchive {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        let Message::Epoch(EpochMessage::Ask { claim, .. }) = message else { return Ok(()) };
+        if let Some(claim) = claim.filter(|claim| claim.epoch > self.answer.floors.epoch) {
+            self.answer.floors.epoch = claim.epoch;
+            self.answer.claimants.note(from, claim.life);
+            self.promised.push(claim);
+        }
+        let verdict = claim.map(|claim| (claim, self.promised.contains(&claim)));
+        let answer = Answer { verdict, has_read_store: true, ..self.answer.clone() };
+        io.send(from, EpochMessage::Answer(answer).into());
+        Ok(())
+    }
+
+    fn advance(&mut self, _: &mut dyn Io) -> Result<Time, Fatal> {
+        Ok(Time::MAX)
+    }
+
+    fn reconfigure(&mut self, _: &Topology) {}
+
+    fn report(&self) -> Report {
+        Report::healthy()
+    }
+}
+
 impl Cluster {
     /// Starts a second process of a replica, on an empty disk or a copy of the first's, and has it take over every link.
-    pub fn start_twin(&mut self, index: usize, is_copy: bool) {
+    fn start_twin(&mut self, index: usize, is_copy: bool) {
         let disk = SimulatedDisk::new();
         if is_copy {
             disk.restore(&self.disks[index].snapshot());
@@ -27,17 +63,17 @@ impl Cluster {
     }
 
     /// Heals the network, and has just these peers talk with the twin.
-    pub fn lead_to_twin(&mut self, index: usize, peers: &[usize]) {
+    fn lead_to_twin(&mut self, index: usize, peers: &[usize]) {
         self.world.heal();
         peers.iter().for_each(|&peer| self.world.lead_to_twin(node(index), node(peer)));
     }
 
-    pub fn has_twin_joined(&self, index: usize) -> bool {
+    fn has_twin_joined(&self, index: usize) -> bool {
         self.world.node(twin_of(node(index))).is_some_and(|host: &Host| host.replica.is_ready())
     }
 
     /// Splits the network in two, with the twin and these peers on one side.
-    pub fn split(&mut self, index: usize, side: &[usize]) {
+    fn split(&mut self, index: usize, side: &[usize]) {
         self.lead_to_twin(index, side);
         for outside in self.all().filter(|other| *other != index && !side.contains(other)) {
             for &inside in side {
@@ -47,7 +83,7 @@ impl Cluster {
         }
     }
 
-    pub fn end_twin(&mut self, index: usize) {
+    fn end_twin(&mut self, index: usize) {
         self.world.heal();
         self.world.kill(twin_of(node(index)));
     }
@@ -129,12 +165,13 @@ fn no_storm_of_splits_and_restarts_around_two_lives_changes_a_committed_entry() 
 fn a_left_out_leader_that_stands_again_does_not_count_the_earlier_process_of_a_resumed_replica() {
     for seed in 0..4 {
         let mut cluster = Cluster::new(3, seed);
-        cluster.add_archives(1);
+        cluster.list(ARCHIVE);
+        cluster.world.start(ARCHIVE, LaggingArchive::default());
         cluster.settle();
         let [left_out, doubled, other] = cluster.ranks();
         cluster.start_twin(doubled, true);
         cluster.split(doubled, &[other]);
-        cluster.world.lead_to_twin(node(doubled), archive(0));
+        cluster.world.lead_to_twin(node(doubled), ARCHIVE);
         cluster.start(other);
         cluster.world.run_for(Duration::from_secs(1));
         let process = |id| if id == node(doubled) { twin_of(id) } else { id };

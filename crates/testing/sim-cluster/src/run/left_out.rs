@@ -1,4 +1,4 @@
-//! A log goes on without a replica that is only hung, and that later wakes beside disks which have forgotten that.
+//! `resume` goes on without a replica that is only hung, and that later wakes beside disks which have forgotten that.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,7 +14,7 @@ use crate::count;
 /// How long a refusal is watched. It outlasts the wait for archives that are down.
 const REFUSAL_POLLS: u32 = 40;
 
-/// A log after such a `resume` or readmission.
+/// A log after such a `resume`.
 pub(super) struct LeftOut {
     role: Role,
     /// Those that were excused before it, and took the hung one's place.
@@ -50,17 +50,14 @@ impl Run {
         let old_disks = self.copy_disks();
         self.nemesis.release();
         self.nemesis.hang(others.pop());
-        // If the others run on, they readmit the stand-ins with no operator.
-        let needs_resume = self.rng.random();
-        others.iter().filter(|_| needs_resume).for_each(|&id| self.cluster.kill(id));
         self.pass_some(1_500..2_500)?;
-        if needs_resume {
-            self.wait(|run| {
-                let outcome = operator::has_started(&run.cluster.survey(role));
-                outcome.ok().map(|()| format!("the {role}s go on unasked"))
-            })?;
-            self.resume_log(role)?;
-        }
+        // Until the others have given a hung leader up, `resume` finds nothing to do.
+        self.wait(|run| {
+            operator::has_started(&run.cluster.survey(role))
+                .ok()
+                .map(|()| format!("the {role}s go on unasked"))
+        })?;
+        self.resume_log(role)?;
         self.await_service()?;
         self.await_finality()?;
         Ok(LeftOut { role, stand_ins, others, old_disks })
