@@ -78,9 +78,9 @@ Tests of the real code have archives that hear of no commit, with three replicas
 
 ## Undone
 
-An independent test on real processes, by a model, [forked a log of five](../experiments/readmission/README.md) in three runs of three. It took only partitions and one second process of an excused replica. Two leaders committed in one epoch, 25 numbers were acknowledged twice, and one account paid 600 twice out of 1,000.
+An independent test on real processes, by a model, [forked a log of five](../experiments/readmission/README.md) in three runs of three, and with a restart and a well-timed cut also one of three. It took only partitions and one second process of an excused replica. Two leaders committed in one epoch, 25 numbers were acknowledged twice, and one account paid 600 twice out of 1,000.
 
 Rule 1 lets a life join once a single counted replica has saved its name, as that one is in every quorum. A readmission then makes quorums without it, so two lives of one name each complete a majority. The excuse claims no epoch, so the archives never hear of that life.
-The fork lay in just the two corners that the checks above left out: five replicas, and two processes of the excused one. A mend might have most archives save such a life's name first. That is another new proof, and was not tried.
+The fork lay in a corner that the last checks above left out: two processes of the excused replica. A mend might have most archives save such a life's name first. That is another new proof, and was not tried.
 
 The excuse on SIGTERM stays, as it needs no proof. Its cost is that the second case is likelier: if B is stopped for good while C is silent for over a second, C's return no longer ends the wait, and `resume` must.

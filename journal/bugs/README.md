@@ -131,6 +131,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An older plan marked the current store as left](store-older-plan-shuts-out-the-current-store.md)
 - [A plan from before a recovery could not follow a move of the store](store-plan-from-before-a-recovery-cannot-follow-a-move.md)
 - [Nothing was backed up while all archives refilled](store-refill-is-not-backed-up.md)
+- [A refill overflows a disk that had pruned the codec's segment](store-refill-overflows-a-disk-that-had-pruned.md)
 - [A snapshot lacked parts](store-snapshot-is-thinned-out-as-it-is-written.md)
 - [Trading stopped while all archives refilled](store-trading-stops-for-a-refill.md)
 - [`submit --close` failed beside one full archive](submit-close-fails-beside-one-full-archive.md)
