@@ -9,7 +9,7 @@ import json
 import shutil
 import subprocess
 
-from launcher import new_id, require
+from launcher import new_id, require, within
 from scene import CASH, CONTROL, main, op, transfer
 
 MACHINES = "127.0.0.1 gateway poster sequencer resolver executor executor archive ledger\n127.0.0.2 archive poster\n"
@@ -32,7 +32,7 @@ def scenario(venue):
         for _ in range(20 if CONTROL else 150):
             body = json.dumps({"id": new_id(), "txs": LONG}, ensure_ascii=False).encode()
             require(venue.ask("/v1/transactions", 1, body, seconds=60)[0] == 200, "a request was refused")
-        venue.wait_settled(seconds=60)
+        require(within(60, lambda: (it := venue.get("/v1/status")).get("final") == it["executed"]), "nothing settles")
         emptied = venue.named("archive", "poster", "resolver")
         venue.kill(*emptied)
         for file in [file for disk in disks for file in disk.iterdir()]:
