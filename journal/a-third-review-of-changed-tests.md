@@ -58,6 +58,11 @@ No input was found that overflows.
 - Runners and the records of closes execute on one true state and their own writes. A dry run's balances follow the true ones only within their guards.
 - One thing to keep true: `roles/executor/src/chunk_run.rs:94` executes any operation without a rule on a guessed view. That is safe only because the resolver sends no other than those three (`changes_catalog`). A `release` there could panic in `unreserve`.
 
+## Two later changes, read by another model
+
+- **`three_hosts_trade_…`** counts a machine's children in `/proc`, where a search of all processes could span several restarts and fail on starved cores. It is slightly looser, as a node that has ended counts until it is reaped.
+- **`a_venue_that_false_roots_have_halted…`** keeps its assertions, but stops the executors first. The case with a later true snapshot has no test now.
+
 ## What came of it
 
 `discard` and the forced help have their tests now. The feed's bulk test, the answer for a record that cannot be made again, and the limit of 32 sales are as they were.

@@ -83,4 +83,4 @@ An independent test on real processes, by a model, [forked a log of five](../exp
 Rule 1 lets a life join once a single counted replica has saved its name, as that one is in every quorum. A readmission then makes quorums without it, so two lives of one name each complete a majority. The excuse claims no epoch, so the archives never hear of that life.
 The fork lay in a corner that the last checks above left out: two processes of the excused replica. A mend might have most archives save such a life's name first. That is another new proof, and was not tried.
 
-The excuse on SIGTERM stays, as it needs no proof. Its cost is that the second case is likelier: if B is stopped for good while C is silent for over a second, C's return no longer ends the wait, and `resume` must.
+The excuse on SIGTERM stays, as it needs no proof. Its cost is that the second case is likelier: if B is stopped for good while C is silent for over a second, C's return no longer ends the wait, and `resume` must. Another independent test [showed that](../tests/known-bugs/log-sigterm-in-a-short-pause-stops-the-venue.py). We kept the excuse, because it takes a silence in the seconds of a stop, and starting B again ends it. The bug that it mends took a restart within a minute of a machine's death, and only `resume` ended that.

@@ -97,6 +97,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A halted venue that had lost its ledger had no way back](recovery-halted-venue-without-its-ledger.md)
 - [An interrupted recovery voided every key](recovery-interrupted-voids-the-keys.md)
 - [The lease lapsed though every site had its ledger](recovery-lease-lapses-though-every-site-has-its-ledger.md)
+- [A far site's lone ledger renewed the old lease after a take-over](recovery-lone-ledger-renews-the-old-lease.md)
 - [Two venues acknowledged at once after a take-over from the far site](recovery-near-sites-acknowledge-after-a-far-take-over.md)
 - [`recover --new-ledger` did not ask the mirrors](recovery-new-ledger-ignores-the-mirrors.md)
 - [One lost old file left no way onto a new ledger](recovery-new-ledger-needs-every-file.md)

@@ -127,8 +127,7 @@ impl Lease {
             io.send_each(others, LeaseMessage::Ask(id));
             let read = LeaseMessage::ReadLedger { id, request: Request::Head };
             let is_store_silent = self.store_end < now + term - term / 4;
-            let spare = self.sites.other_ledgers.iter().filter(|_| is_store_silent);
-            io.send_each(self.sites.lone_ledgers.iter().chain(spare).copied(), read);
+            io.send_each(self.sites.ledgers.iter().copied().filter(|_| is_store_silent), read);
         }
     }
 }
@@ -243,7 +242,7 @@ impl<N: Node> Node for Leaseholder<N> {
             (Message::Lease(message), _) => self.on_lease_message(from, message, io),
             (Message::Ledger(LedgerMessage::Response { id, response }), Some(lease)) => {
                 if let Some(asked_at) = lease.asked_at(id)
-                    && (lease.sites.lone_ledgers.contains(&from) || lease.ledger.vouches_for(&response))
+                    && lease.ledger.vouches_for(&response)
                 {
                     lease.sites.hear(self.topology.site_of(from), asked_at);
                 }

@@ -13,10 +13,7 @@ use keelhaul_protocol::{NodeId, Role, Site, Time, Topology};
 pub struct SiteCheck {
     /// For each such site but this node's own, when the last question was asked that it has answered.
     answered: BTreeMap<Site, Option<Time>>,
-    /// The ledgers of those that have no sequencer or archive to ask.
-    pub lone_ledgers: Vec<NodeId>,
-    /// Those of the others.
-    pub other_ledgers: Vec<NodeId>,
+    pub ledgers: Vec<NodeId>,
 }
 
 impl SiteCheck {
@@ -24,9 +21,7 @@ impl SiteCheck {
         let ledgers = topology.of(Role::Ledger).filter(|&ledger| !topology.is_same_site(ledger, id));
         let sites = ledgers.clone().map(|ledger| topology.site_of(ledger));
         self.answered = sites.map(|site| (site, self.answered.get(&site).copied().flatten())).collect();
-        let holders = topology.of(Role::Sequencer).chain(topology.of(Role::Archive));
-        let is_alone = |&ledger: &NodeId| holders.clone().all(|it| !topology.is_same_site(it, ledger));
-        (self.lone_ledgers, self.other_ledgers) = ledgers.partition(is_alone);
+        self.ledgers = ledgers.collect();
     }
 
     pub fn hear(&mut self, site: Site, asked_at: Time) {
