@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Whenever a majority is up and in touch again, the venue serves with no operator (promises 13 and 14).
 
-One sequencer of three is paused for 3 s (CUT=1: cut off). Meanwhile another gets SIGTERM, as its machine goes down for maintenance.
+One sequencer of three is paused for 3 s (CUT=1: cut off). Meanwhile another gets SIGTERM.
 That has the paused one excused, and nothing readmits it without the stopped one. ROLE=ledger does so to the ledgers.
 CONTROL=1 sends SIGKILL in place of SIGTERM.
 """
@@ -39,7 +39,7 @@ def scenario(venue):
 
     if within(70, works, 1):
         return None
-    seen = f"two of three are up and in touch, and nothing works 75 s later: {venue.pay()}; {[venue.health(it)[1] for it in (stays, silent)]}"
+    seen = f"two of three are up and in touch, and nothing works 75 s later: {venue.pay()}"
     done = venue.run("resume", "--dir", venue.dir, "--confirm")
     print("resume:", done.returncode, done.stdout, done.stderr, "then it works:", within(15, works, 1))
     return seen
