@@ -13,6 +13,7 @@ import shutil
 import signal
 import threading
 import time
+from typing import Any
 
 from launcher import code_of, new_id, require, wait_for, within
 from scene import CASH, CONTROL, main, transfer
@@ -28,24 +29,24 @@ BESIDE_B = ["gateway-1", "resolver-1", "executor-2", "executor-3", "archive-1"]
 OLD, NEW = "127.0.0.4:", "127.0.0.14:"
 
 
-def between(some, others):
+def between(some: Any, others: Any) -> Any:
     return [link for a in some for b in others for link in [(a, b), (b, a)]]
 
 
-def scenario(venue):
-    def rest(*names):
+def scenario(venue: Any) -> Any:
+    def rest(*names: str) -> Any:
         return [it for it in venue.nodes if it not in names]
 
-    def find_d2(*names):
+    def find_d2(*names: str) -> Any:
         for name in names:
             venue.edit_config(name, lambda text: text.replace(OLD, NEW))
 
-    def let_d2_reach(*names):
+    def let_d2_reach(*names: str) -> Any:
         cuts = ", ".join(f'{{ from = "{D}", to = "{it}" }}' for it in rest(D, *names))
         (draft := venue.work / "twin.draft").write_text(f"{twin_file}\n[faults]\ncuts = [{cuts}]\n")
         draft.replace(venue.work / "twin.toml")
 
-    def first_d_misses(*names):
+    def first_d_misses(*names: str) -> Any:
         return [(D, it) for it in names]
 
     venue.deploy(MACHINES, "--store", f"file://{venue.work}/store", "--slot-ms", 1000)
@@ -80,9 +81,10 @@ def scenario(venue):
     let_d2_reach(*far)
     time.sleep(2.5)  # D2 calls it, and so its link to D now leads there.
     venue.cut(apart)
-    acks, said = [{}, {}], [None, None]
+    acks: list[dict[str, Any]] = [{}, {}]
+    said: list[Any] = [None, None]
 
-    def pay(gateway):
+    def pay(gateway: int) -> Any:
         end = time.monotonic() + 8
         while time.monotonic() < end:
             body = {"id": new_id(), "txs": [transfer(10, (11, 20)[gateway], CASH, 6 * 10**14)]}
@@ -93,7 +95,10 @@ def scenario(venue):
             time.sleep(0.3)
 
     payers = [threading.Thread(target=pay, args=(it,)) for it in (0, 1)]
-    [it.start() for it in payers], [it.join() for it in payers]
+    for payer in payers:
+        payer.start()
+    for payer in payers:
+        payer.join()
     print("leaders:", [it for it in SEQUENCERS if venue.metric(it, "leader")], "last answers:", said)
     twice = sorted(set(acks[0]) & set(acks[1]), key=int)
     if not twice:
