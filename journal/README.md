@@ -49,6 +49,7 @@ If you read only a few, read these, in this order:
 - [What holds the executors in a surge, and whom admission blames](what-holds-a-surge.md)
 - [What reads cost](what-reads-cost.md)
 - [What the first repairs of 0.6 cost](what-the-repairs-of-0.6-cost.md)
+- [What the second repairs of 0.6 left](what-the-second-repairs-left.md)
 
 **The decisions of version 0.6**
 

@@ -100,4 +100,4 @@ An owner's first row and its last each resize two arrays. Hanging the rows from 
 - **That arrays of exact size waste nothing.** The test of memory loaded a book one asset at a time, and took 100 bytes an account. Each account that grew left a hole that nobody needed. So arenas now compact as they grow.
 - **That an emptied page may stay first in its list.** Pages that empty one after another are each first at that moment, so none would have been reused. Reading the code found that, and a test now holds it.
 
-The containers have not been run under Miri or a sanitizer.
+The state's and the engine's 91 tests later passed under AddressSanitizer (`RUSTFLAGS=-Zsanitizer=address`). That sees little inside the arena's own mappings. Miri lacks `madvise`, and with that left out it did not finish one test in 110 s.
