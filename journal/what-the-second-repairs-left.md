@@ -37,4 +37,4 @@ Nobody has tested the last mends of the console, of `machine` and of the lone le
 - The black box's model does not know level 5, and the demo stays at level 4.
 - [The promises' verdicts](../tests/black-box/promises.md) are still those of an earlier build.
 - Many new tests were never seen to fail without their fix. Most of those bugs had a script that was.
-- The late feeds have no test that is expected to fail, nor has a thief who overstates `published` before an upgrade.
+- These have no test that is expected to fail: the late feeds, a thief who overstates `published` before an upgrade, a reference's partial list after a recovery, refusals behind a NAT, and an older plan's last private slots.
